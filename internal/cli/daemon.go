@@ -102,7 +102,12 @@ func newNodeCommand() *cobra.Command {
 			// As after a mistake in the flags, systemd leaves it down. It would otherwise take over at the other's next restart.
 			f.Doubled = func(why error) { crash(cmd.ErrOrStderr(), exitUsage, why.Error()) }
 			f.Misplaced, f.Outdated = f.Doubled, f.Doubled
-			f.TrustMemory = f.TrustMemory || rewind.IsImpossible(os.DirFS("/"))
+			physical := rewind.IsImpossible(os.DirFS("/"))
+			f.TrustMemory, f.TrustClock = f.TrustMemory || physical, f.TrustClock || physical
+			if !f.TrustClock {
+				f.Logger.Warn("a hypervisor could stop this machine's clocks unnoticed, so bounded-staleness reads and " +
+					"reads under `hold: sync` wait for a quorum unless a second machine times them; see --trust-clock")
+			}
 			announced := rewind.IsAnnounced(os.DirFS("/"))
 			bookmark := rewind.Bookmark{Path: f.BookmarkPath(), Wary: announced && !f.TrustMemory}
 			if generation, stop, err := rewind.Watch(rewind.KernelLog, bookmark, f.Rewound); err != nil {
@@ -128,6 +133,8 @@ func newNodeCommand() *cobra.Command {
 		"a `directory` on a tmpfs, by which the node keeps its votes through a crash")
 	flags.BoolVar(&f.TrustMemory, "trust-memory", os.Getenv("DRIFTWELL_TRUST_MEMORY") == "true",
 		"vouch that this machine is never restored with its memory, if the node cannot rule that out")
+	flags.BoolVar(&f.TrustClock, "trust-clock", os.Getenv("DRIFTWELL_TRUST_CLOCK") == "true",
+		"vouch that no hypervisor ever stops this machine's clocks, if the node cannot rule that out")
 	flags.StringVar(&f.credentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
 	flags.StringVar(&f.Gateway, "gateway", ":"+gatewayPort, "the `address` on which to listen for clients")
 	flags.StringVar(&f.Peer, "peer", ":"+peerPort, "the `address` on which to listen for other nodes")

@@ -202,8 +202,8 @@ func (m *machine) command(extra Extra) *exec.Cmd {
 	gate := []string{"-c", `read -r _ && exec "$@"`, "sh", m.binary}
 	own := []string{"--name", m.name, "--dir", m.dir, "--credentials", m.credentials()}
 	cmd := exec.Command("/bin/sh", slices.Concat(gate, m.args, own, m.extra.Flags, extra.Flags)...)
-	// A snapshot of the host would take all of the machines back together.
-	defaults := []string{"DRIFTWELL_TRUST_MEMORY=true"}
+	// A snapshot of the host would take all of the machines back together. They also share one clock.
+	defaults := []string{"DRIFTWELL_TRUST_MEMORY=true", "DRIFTWELL_TRUST_CLOCK=true"}
 	cmd.Env = slices.Concat(defaults, os.Environ(), []string{"RUNTIME_DIRECTORY=" + m.runtimeDir}, m.extra.Env, extra.Env)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
 	if m.isNode() {

@@ -122,3 +122,12 @@ func (p Pending) await() bool {
 		return false
 	}
 }
+
+// HoldsForPort reports whether a leader may show what its app has just sent on a port with `hold: sync`. A node whose
+// clock is not trusted needs its neighbour's lease too, and waits for that. The Holder may be nil.
+func (k *Keeper) HoldsForPort(service id.Service, claim *endorse.Claim, both *Holder) bool {
+	if k != nil && k.cfg.TrustsClock {
+		return claim != nil && k.checkAndRenew(service, claim).Holds
+	}
+	return both.Begin().Confirmed()
+}

@@ -7,7 +7,7 @@
 // If either lease is missing, the read is confirmed as it would be without this package.
 //
 // Without declared hosts, a Keeper still reads its neighbours' clocks for staleness bounds, and times a lease alone
-// for the ports that have `hold: sync`.
+// for the ports that have `hold: sync` if its own clock is trusted.
 //
 // There is a goroutine for each question to a voter or a neighbour, and none lasts longer than a lease.
 package lease
@@ -40,8 +40,10 @@ type Network interface {
 type Config struct {
 	Self id.Node
 	// Host names the node's physical machine. Without one the node's leases confirm no linearizable read.
-	Host    string
-	Network Network
+	Host string
+	// TrustsClock says that no hypervisor can stop Clock. Without it, Clock counts only beside a second machine's.
+	TrustsClock bool
+	Network     Network
 	// Clock is the boot clock, with all the time that it is known to have missed.
 	Clock func() time.Duration
 	// Neighbours returns the other nodes at the site.
@@ -76,12 +78,6 @@ func NewKeeper(cfg Config, promise Promiser) *Keeper {
 	cfg.Network.Handle(methodPromise, k.servePromise)
 	cfg.Network.Handle(methodCheck, k.serveCheck)
 	return k
-}
-
-// HoldsAlone reports whether this node's own lease confirms a claim, which may be nil. That rests on one machine's
-// clocks, so it is too little for a linearizable read.
-func (k *Keeper) HoldsAlone(service id.Service, claim *endorse.Claim) bool {
-	return k != nil && claim != nil && k.checkAndRenew(service, claim).Holds
 }
 
 // check is this node's half of the rule for two leases.

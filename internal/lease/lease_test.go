@@ -31,6 +31,7 @@ type handler = func(context.Context, id.Node, []byte) ([]byte, error)
 type site struct {
 	holder   *Holder
 	primary  *Keeper
+	keepers  map[id.Node]*Keeper // the neighbours
 	gate     *version.Gate
 	handlers map[id.Node]map[string]handler
 	// silent has the nodes that get no message, though they seem to be up.
@@ -79,8 +80,9 @@ func testSite(t *testing.T, hosts map[id.Node]string, test func(*testing.T, *sit
 			})
 		}
 		start("voter", "")
+		s.keepers = map[id.Node]*Keeper{}
 		for node, host := range hosts {
-			start(node, host)
+			s.keepers[node] = start(node, host)
 			neighbours = append(neighbours, node)
 		}
 		slices.Sort(neighbours)
@@ -122,12 +124,14 @@ func TestReadsKeepBothLeasesWithFewQuestionsUntilTheVotersAreLost(t *testing.T) 
 	})
 }
 
-// leaseAlone takes the primary's host away, and returns once it has a lease.
+// leaseAlone takes the primary's host away, trusts its clock, and returns once it has a lease.
 func (s *site) leaseAlone(t *testing.T) {
-	if s.primary.cfg.Host = ""; s.primary.HoldsAlone(shop, claim) {
+	s.primary.cfg.Host, s.primary.cfg.TrustsClock = "", true
+	if s.primary.HoldsForPort(shop, claim, nil) {
 		t.Error("a lease held before any promise had come")
 	}
-	if <-time.After(3 * toVoter); !s.primary.HoldsAlone(shop, claim) {
+	<-time.After(3 * toVoter)
+	if !s.primary.HoldsForPort(shop, claim, nil) {
 		t.Fatal("the voter's promise gave no lease")
 	}
 	s.silent.Store(id.Node("voter"), true)
@@ -135,27 +139,54 @@ func (s *site) leaseAlone(t *testing.T) {
 
 func TestALeaseOnOneMachineNeedsAClaimAndRunsOut(t *testing.T) {
 	testSite(t, nil, func(t *testing.T, s *site) {
-		if s.leaseAlone(t); s.primary.HoldsAlone(shop, nil) {
+		s.leaseAlone(t)
+		if s.primary.HoldsForPort(shop, nil, nil) {
 			t.Error("a leader that had given up kept its lease")
 		}
-		if <-time.After(endorse.LeaseDuration - 3*toVoter); s.primary.HoldsAlone(shop, claim) {
+		<-time.After(endorse.LeaseDuration - 3*toVoter)
+		if s.primary.HoldsForPort(shop, claim, nil) {
 			t.Error("the lease outlasted its promise")
 		}
 	})
 }
 
 func TestALeaseOnOneMachineRunsOutThoughItsClocksStop(t *testing.T) {
-	if testkit.KnownBug(t, "the lease outlasted its promise") {
-		return
+	for _, host := range []string{"", "a", "b"} {
+		testSite(t, map[id.Node]string{"second": host}, func(t *testing.T, s *site) {
+			var stopped atomic.Int64
+			running := s.primary.cfg.Clock
+			s.primary.cfg.Clock = func() time.Duration { return running() - time.Duration(stopped.Load()) }
+			holds := func() bool { return s.primary.HoldsForPort(shop, claim, s.holder) }
+			holds()
+			<-time.After(3 * toVoter)
+			if got := holds(); got != (host == "b") {
+				t.Errorf("with its neighbour on the host %q, it is %t that a guest has a lease", host, got)
+			}
+			s.silent.Store(id.Node("voter"), true)
+			<-time.After(time.Minute)
+			stopped.Store(int64(time.Minute))
+			if holds() {
+				t.Error("the lease outlasted its promise")
+			}
+		})
 	}
-	testSite(t, nil, func(t *testing.T, s *site) {
-		var stopped atomic.Int64
-		running := s.primary.cfg.Clock
-		s.primary.cfg.Clock = func() time.Duration { return running() - time.Duration(stopped.Load()) }
-		s.leaseAlone(t)
-		<-time.After(time.Minute)
-		if stopped.Store(int64(time.Minute)); s.primary.HoldsAlone(shop, claim) {
-			t.Error("the lease outlasted its promise")
+}
+
+func TestAGuestTimesABoundOnlyBesideAClockThatCannotStopWithItsOwn(t *testing.T) {
+	hosts := map[id.Node]string{"same host": "a", "undeclared": ""}
+	testSite(t, hosts, func(t *testing.T, s *site) {
+		if got := s.primary.ReadAnyClock(); got != (Reading{}) {
+			t.Errorf("got %+v, which may be of the same machine", got)
+		}
+		s.keepers["undeclared"].cfg.TrustsClock = true
+		if got := s.primary.ReadAnyClock(); got.Clock.Node != "undeclared" {
+			t.Errorf("got %+v, and not the trusted clock", got)
+		}
+	})
+	hosts["yet another"] = "b"
+	testSite(t, hosts, func(t *testing.T, s *site) {
+		if got := s.primary.ReadAnyClock(); got.Clock.Node != "yet another" {
+			t.Errorf("got %+v, and not the other host's clock", got)
 		}
 	})
 }
@@ -198,13 +229,14 @@ func FuzzDecode(f *testing.F) {
 		testkit.Cost{CPU: time.Second, AllocatedBytes: 1<<20 + 200*len(data)}.Bound(t, func() {
 			_ = wire.Decode(data, new(checkRequest).code)
 			_ = wire.Decode(data, new(promiseRequest).code)
+			_ = wire.Decode(data, new(Reading).code)
 			_ = wire.Decode(data, new(endorse.Check).Code)
 		})
 	})
 }
 
 func TestAClockIsReadAfterEachCallerHasAsked(t *testing.T) {
-	testSite(t, map[id.Node]string{"second": "", "third": ""}, func(t *testing.T, s *site) {
+	testSite(t, map[id.Node]string{"second": "b", "third": "c"}, func(t *testing.T, s *site) {
 		k, began := s.holder.keeper, time.Now()
 		first := k.ReadClock("second")
 		var callers sync.WaitGroup

@@ -38,7 +38,10 @@ func (h *Host) ClaimedIndex(ctx context.Context, service id.Service) (readindex.
 
 func (h *Host) newLeaseKeeper() *lease.Keeper {
 	clock := func() time.Duration { return h.Clock() + h.Gaps.Missed() }
-	cfg := lease.Config{Self: h.Self, Host: h.LeaseHost, Network: h.Peers, Clock: clock, Neighbours: h.neighbours}
+	cfg := lease.Config{
+		Self: h.Self, Host: h.LeaseHost, TrustsClock: h.TrustsClock,
+		Network: h.Peers, Clock: clock, Neighbours: h.neighbours,
+	}
 	return lease.NewKeeper(cfg, func(service id.Service, lead endorse.Lead) endorse.Endorsement {
 		if m := h.member(service); m != nil {
 			return m.Promise(lead)

@@ -25,3 +25,5 @@ That machine cannot tell the stop from none, so only the first two options would
 
 **Tests.** `TestAPrimaryThatWasReplacedInAPauseAnswersNoReadUnderHoldSync`, `TestADeposedPrimaryShowsNothingUnderHoldSync`, `TestWithoutALeaseBytesWaitForAQuorum`,
 `TestALeaseOnOneMachineNeedsAClaimAndRunsOut`. `storm-sync` now judges its reads as linearizable, and `TestNoTransactionIsLostOrUndone` allows no stale one.
+
+**Later.** A guest's clock [no longer counts alone](../trusted-clocks.md), and that test passes.

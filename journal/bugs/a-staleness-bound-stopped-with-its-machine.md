@@ -13,3 +13,5 @@
 **Tried.** We built that trip for a copy with no neighbour. The expected failure passed, but a read then waited for the primary's reply, and `TestFreshnessRunsFromTheAskAndNoLonger` hung. It was not kept.
 
 **Tests.** `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`, `TestAClockIsReadAfterEachCallerHasAsked`. No real guest was paused. Expected to fail: `TestAStalenessBoundRunsOutAtALoneNodeThatReachesItsPrimary`.
+
+**Later.** A guest's clock [no longer counts alone](../trusted-clocks.md), and that test passes.

@@ -108,7 +108,7 @@ func (m *Member) newRun() (*run, error) {
 	}
 	r := &run{Member: m, logs: logs, joined: make(chan struct{})}
 	r.space = &diskspace.Budget{FreeBytes: diskspace.Sampled(m.FreeBytes), Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
-	r.freshness.Neighbours = m.node.Leases
+	r.freshness.Neighbours, r.freshness.TrustsClock = m.node.Leases, m.node.TrustsClock
 	r.archiver = r.newArchiver()
 	r.retainedBytes, r.observer = r.logToKeep(freeBytes), notify.NewWorker(r.observe)
 	return r, nil

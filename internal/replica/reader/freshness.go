@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,8 @@ import (
 // asksPerBound is how often a copy asks within one staleness bound. In a partition
 // it thus goes on answering for at least three quarters of the bound.
 const asksPerBound = 4
+
+var errNoClock = errors.New("no clock that is sure to run could time a confirmation")
 
 // A confirmation says that version held every write acknowledged before askedAt.
 type confirmation struct {
@@ -32,6 +35,8 @@ type Neighbours interface {
 type Freshness struct {
 	// Neighbours may be nil, for a node that is alone at its site.
 	Neighbours Neighbours
+	// TrustsClock lets this machine's clock time a bound alone, where no neighbour's does.
+	TrustsClock bool
 
 	mu        sync.Mutex
 	confirmed []confirmation // oldest first, and all by the same clocks
@@ -86,10 +91,14 @@ func (f *Freshness) refresh(askedAt time.Duration, ask func() (id.Version, error
 	if f.Neighbours != nil {
 		nearby = f.Neighbours.ReadAnyClock()
 	}
-	version, err := ask()
+	version, err := id.Version(0), errNoClock
+	if f.TrustsClock || nearby.Clock != (lease.Clock{}) {
+		version, err = ask()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.asking = false; err == nil {
+	f.asking = false
+	if err == nil {
 		byAnotherClock := func(c confirmation) bool { return c.askedNearby.Clock != nearby.Clock }
 		f.confirmed = append(slices.DeleteFunc(f.confirmed, byAnotherClock), confirmation{askedAt, nearby, version})
 	}

@@ -15,7 +15,7 @@ import (
 func TestFreshnessRunsFromTheAskAndNoLonger(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		const bound = 100 * time.Second
-		var f Freshness
+		f := Freshness{TrustsClock: true}
 		answers := make(chan id.Version, 1) // zero for a failure
 		want := func(seconds time.Duration, version id.Version) {
 			t.Helper()
@@ -67,7 +67,7 @@ func TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped(t *testing.T)
 	} {
 		testkit.Bubble(t, func(t *testing.T) {
 			n := &neighbour{lease.Reading{Clock: lease.Clock{Node: "next-door", Process: 1}}}
-			f := Freshness{Neighbours: n}
+			f := Freshness{Neighbours: n, TrustsClock: true}
 			read := func(latest id.Version, err error) id.Version {
 				defer synctest.Wait()
 				version, _ := f.Within(0, time.Minute, func() (id.Version, error) { return latest, err })
@@ -86,12 +86,35 @@ func TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped(t *testing.T)
 	}
 }
 
+func TestAGuestServesBoundedReadsOnlyWhileItsNeighbourAnswers(t *testing.T) {
+	t.Parallel()
+	testkit.Bubble(t, func(t *testing.T) {
+		n := &neighbour{}
+		f := Freshness{Neighbours: n}
+		for _, answers := range []bool{true, false, true} {
+			n.Reading = lease.Reading{}
+			if answers {
+				n.Clock = lease.Clock{Node: "next-door", Process: 1}
+			}
+			var serves bool
+			for range 2 {
+				_, serves = f.Within(0, time.Minute, func() (id.Version, error) { return 1, nil })
+				synctest.Wait()
+			}
+			if serves != answers {
+				t.Errorf("it is %t that the neighbour answers, and %t that the copy does", answers, serves)
+			}
+		}
+	})
+}
+
+// The operator has vouched for the clock, and was wrong.
 // The copy is alone at its site and cut off, so nothing that it can reach has seen its machine's pause of an hour. It
 // must answer as it would without that pause. It is given the time as a member gives it.
 func TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen(t *testing.T) {
 	t.Parallel()
 	testkit.Bubble(t, func(t *testing.T) {
-		var f Freshness
+		f := Freshness{TrustsClock: true}
 		var stopped time.Duration
 		began := time.Now()
 		boot := func() time.Duration { return time.Since(began) - stopped }
@@ -115,12 +138,8 @@ func TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen(t *testin
 	})
 }
 
-// It could find out by waiting for the primary, but then every read would.
 func TestAStalenessBoundRunsOutAtALoneNodeThatReachesItsPrimary(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "beyond its bound") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) {
 		var f Freshness
 		read := func(latest id.Version) id.Version {
