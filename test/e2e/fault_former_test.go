@@ -178,6 +178,7 @@ func TestFormerMembersDoNotReviveTheGroup(t *testing.T) {
 			if how.cleanStop {
 				saved = former
 				faults.Together(c, c.Stop, former...)
+				faults.Together(c, c.PowerOff, former...) // which puts their claims on their disks
 			}
 			faults.Together(c, c.SaveDisk, saved...)
 			if how.cleanStop {

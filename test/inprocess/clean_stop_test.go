@@ -164,3 +164,18 @@ func TestTheLastNodesOfAClusterStopAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestARebootNeedsNoOperatorWhileOneSiteIsDown(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		c.powerOff(c.machines[2])
+		for _, m := range c.machines[:2] {
+			c.book(m, "before the reboot of "+string(m.Name))
+			c.shutDown(m)
+			c.boot(m)
+			c.book(m, "after the reboot of "+string(m.Name))
+		}
+	})
+}

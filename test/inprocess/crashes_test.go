@@ -123,10 +123,10 @@ func TestAWordBringsAServiceBackInItsOwnHistory(t *testing.T) {
 					before, _ := c.registry.Service(serviceName)
 					for _, m := range voters {
 						if clean {
-							m.stop()
-							<-m.stopped
+							c.shutDown(m)
+						} else {
+							c.powerOff(m)
 						}
-						c.powerOff(m)
 					}
 					back, away := voters[:2*f], voters[2*f:]
 					for _, m := range back {

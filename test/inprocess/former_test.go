@@ -187,9 +187,7 @@ func TestAFormerMembersProofDoesNotLetAnOldDiskVote(t *testing.T) {
 				emptyDisk := spare.disk.Clone()
 
 				// The voter is stopped for a snapshot of the machines. Its nearest peer keeps the proof.
-				voter.stop()
-				<-voter.stopped
-				synctest.Wait()
+				c.shutDown(voter)
 				voterDisk, holderDisk := voter.disk.Clone(), holder.disk.Clone()
 				c.mendLinks()
 				c.boot(voter)
