@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/letsencrypt/pebble/v2/ca"
+	"github.com/letsencrypt/pebble/v2/core"
 	"github.com/letsencrypt/pebble/v2/db"
 	"github.com/letsencrypt/pebble/v2/va"
 	"github.com/letsencrypt/pebble/v2/wfe"
@@ -57,6 +58,8 @@ type Authority struct {
 	Roots *x509.CertPool
 	// Issued counts them.
 	Issued atomic.Int64
+	// Revoked is how many of the first it wants renewed at once.
+	Revoked atomic.Int64
 }
 
 // Start returns an authority that is ready for orders.
@@ -79,7 +82,7 @@ func Start(t testing.TB, config Config) *Authority {
 	validator := va.New(quiet, int(config.HTTPPort), int(config.HTTPSPort), false, nameServer, store)
 	front := wfe.New(quiet, store, validator, issuer, []string{"acme.test"}, false, false, 0, 0)
 	a, handler := &Authority{ServerRoots: x509.NewCertPool(), Roots: x509.NewCertPool()}, front.Handler()
-	var orders sync.Map
+	var orders, askedAbout sync.Map
 	var accounts, allOrders atomic.Int64
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		limited := config.Accounts > 0 && r.URL.Path == "/sign-me-up" && accounts.Add(1) > config.Accounts
@@ -92,6 +95,14 @@ func Start(t testing.TB, config Config) *Authority {
 			w.WriteHeader(http.StatusTooManyRequests)
 			_, _ = io.WriteString(w, `{"type": "urn:ietf:params:acme:error:rateLimited"}`)
 			return
+		}
+		if strings.Contains(r.URL.Path, "/renewalInfo/") && a.Revoked.Load() > 0 {
+			number, _ := askedAbout.LoadOrStore(r.URL.Path, a.Issued.Load())
+			if number.(int64) <= a.Revoked.Load() {
+				w.Header().Set("Content-Type", "application/json")
+				_ = json.NewEncoder(w).Encode(core.RenewalInfoImmediate(time.Now()))
+				return
+			}
 		}
 		if strings.HasPrefix(r.URL.Path, "/finalize-order/") {
 			a.Issued.Add(1)

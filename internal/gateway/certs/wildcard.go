@@ -52,7 +52,8 @@ func (s *Source) wildcardFor(host string) *tls.Certificate {
 	return nil
 }
 
-// keepWildcard orders the wildcard, and renews it in the last third of its life, until ctx ends.
+// keepWildcard orders the wildcard, and renews it in the last third of its life or when the authority advises
+// that, until ctx ends.
 func (s *Source) keepWildcard(ctx context.Context) {
 	template := *s.magic
 	template.OnDemand = nil
@@ -61,28 +62,38 @@ func (s *Source) keepWildcard(ctx context.Context) {
 		CA: config.Directory, Email: config.Email, Agreed: true, TrustedRoots: config.Roots, Logger: magic.Logger,
 		DNS01Solver: dnsSolver{config.Store},
 	})}
+	advised := &advice{config: config}
 	for rest := reloadInterval; notify.Sleep(ctx, rest); {
-		rest = s.orderWildcardIfDue(ctx, magic)
+		rest = s.orderWildcardIfDue(ctx, magic, advised)
 	}
 }
 
 // orderWildcardIfDue returns how long to wait before the next call.
-func (s *Source) orderWildcardIfDue(ctx context.Context, magic *certmagic.Config) time.Duration {
+func (s *Source) orderWildcardIfDue(ctx context.Context, magic *certmagic.Config, advised *advice) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, orderPatience)
 	defer cancel()
 	name := s.wildcardName()
 	lifeOf := func(c *tls.Certificate) time.Duration { return c.Leaf.NotAfter.Sub(c.Leaf.NotBefore) }
+	isOld := func(c *tls.Certificate) bool { return time.Until(c.Leaf.NotAfter) <= lifeOf(c)/3 }
 	var err error
+	wasAdvised := false
 	switch stored := s.stored(name); {
-	case !s.config.ACME.Store.Connected(), stored != nil && time.Until(stored.Leaf.NotAfter) > lifeOf(stored)/3:
+	case !s.config.ACME.Store.Connected():
 		return reloadInterval
 	case stored == nil:
 		err = magic.ObtainCertAsync(ctx, name) // Despite their names, both return only when the order has ended.
-	default:
+	case isOld(stored):
 		err = magic.RenewCertAsync(ctx, name, false)
+	case advised.isDue(ctx, stored):
+		err, wasAdvised = s.replaceWildcard(ctx, magic, stored), true
+	default:
+		return reloadInterval
 	}
 	if stored := s.stored(name); err == nil && stored != nil {
-		return lifeOf(stored) / restsPerLife // By a clock that is far ahead, the new one is due too.
+		if isOld(stored) || wasAdvised && advised.isDue(ctx, stored) {
+			return lifeOf(stored) / restsPerLife // By a clock that is far ahead, the new one is due too.
+		}
+		return reloadInterval
 	}
 	s.config.Logger.Warn("no wildcard certificate was issued; is the domain delegated to the nodes?", "error", err)
 	return failedOrderRest

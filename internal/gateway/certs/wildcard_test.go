@@ -19,10 +19,20 @@ import (
 
 func TestTheWildcardIsRenewedWithoutAHandshake(t *testing.T) {
 	t.Parallel()
+	awaitRenewedWildcard(t, 3*time.Second, 0)
+}
+
+func TestAWildcardIsRenewedEarlyIfItsAuthorityAdvisesThat(t *testing.T) {
+	t.Parallel()
+	awaitRenewedWildcard(t, 90*24*time.Hour, 1)
+}
+
+func awaitRenewedWildcard(t *testing.T, lifetime time.Duration, revoked int64) {
 	store := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "a"}))
 	testkit.Run(t, store.Run)
 	nameServer, unused := listen(t), listen(t).Addr().(*net.TCPAddr)
-	authority := acmeca.Start(t, acmeca.Config{NameServer: nameServer.Addr().String(), Lifetime: 3 * time.Second})
+	authority := acmeca.Start(t, acmeca.Config{NameServer: nameServer.Addr().String(), Lifetime: lifetime})
+	authority.Revoked.Store(revoked)
 	source := testkit.Must(certs.Open(certs.Config{Logger: quiet, ACME: &certs.ACME{
 		Directory: authority.Directory, Roots: authority.ServerRoots, Store: store, HTTP: unused, HTTPS: unused,
 		Domain: strings.ToLower(rand.Text()) + ".example", IsNameServer: true,
