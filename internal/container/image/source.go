@@ -42,8 +42,23 @@ func locate(ctx context.Context, ref, scratch string, platform v1.Platform) (v1.
 	if err != nil {
 		return nil, fmt.Errorf("it is neither a file nor a registry reference: %w", err)
 	}
-	return remote.Image(parsed, remote.WithContext(ctx), remote.WithPlatform(platform),
+	found, err := remote.Get(parsed, remote.WithContext(ctx), remote.WithPlatform(platform),
 		remote.WithAuthFromKeychain(authn.DefaultKeychain))
+	if err != nil {
+		return nil, err
+	} else if !found.MediaType.IsIndex() {
+		return found.Image()
+	}
+	// The library would take the first entry that fits, whichever variant of the CPU that needs.
+	index, err := found.ImageIndex()
+	if err != nil {
+		return nil, err
+	}
+	images, err := plainest(index, platform)
+	if err != nil {
+		return nil, err
+	}
+	return images[0].open() // Among equals, the OCI specification has a client take the first.
 }
 
 // LooksLikePath keeps a mistyped file name from being asked of a registry.
@@ -71,14 +86,31 @@ func Resolve(dir, ref string) string {
 	return ref
 }
 
-// variants holds images by the variant of the CPU that they need, and then by their digests.
-type variants map[string]map[v1.Hash]v1.Image
+// candidate is an image in an index. It is opened only if it is chosen, since that may take a request.
+type candidate struct {
+	digest v1.Hash
+	open   func() (v1.Image, error)
+}
+
+// variants holds images by the variant of the CPU that they need, in the order of their index.
+type variants map[string][]candidate
 
 func fromLayout(dir string, platform v1.Platform) (v1.Image, error) {
 	index, err := layout.ImageIndexFromPath(dir)
 	if err != nil {
 		return nil, fmt.Errorf("it is not an OCI layout: %w", err)
 	}
+	images, err := plainest(index, platform)
+	if err != nil {
+		return nil, err
+	} else if len(images) > 1 {
+		return nil, fmt.Errorf("it holds %d images for %s; save just one", len(images), platform)
+	}
+	return images[0].open()
+}
+
+// plainest returns the images for the platform's lowest variant, which runs on every node. There is at least one.
+func plainest(index v1.ImageIndex, platform v1.Platform) ([]candidate, error) {
 	found := variants{}
 	if err := collect(index, platform, found, 0); err != nil {
 		return nil, err
@@ -86,12 +118,7 @@ func fromLayout(dir string, platform v1.Platform) (v1.Image, error) {
 	if len(found) == 0 {
 		return nil, fmt.Errorf("it holds no image for %s", platform)
 	}
-	// The lowest variant runs on every node.
-	plainest := slices.Collect(maps.Values(found[slices.Min(slices.Collect(maps.Keys(found)))]))
-	if len(plainest) > 1 {
-		return nil, fmt.Errorf("it holds %d images for %s; save just one", len(plainest), platform)
-	}
-	return plainest[0], nil
+	return found[slices.Min(slices.Collect(maps.Keys(found)))], nil
 }
 
 // collect adds the images under index that are for the platform.
@@ -117,11 +144,9 @@ func collect(index v1.ImageIndex, platform v1.Platform, found variants, depth in
 			}
 		case entry.MediaType.IsImage():
 			variant := cmp.Or(entry.Platform, &platform).Variant
-			if found[variant] == nil {
-				found[variant] = map[v1.Hash]v1.Image{}
-			}
-			if found[variant][entry.Digest], err = index.Image(entry.Digest); err != nil {
-				return err
+			if !slices.ContainsFunc(found[variant], func(c candidate) bool { return c.digest == entry.Digest }) {
+				open := func() (v1.Image, error) { return index.Image(entry.Digest) }
+				found[variant] = append(found[variant], candidate{entry.Digest, open})
 			}
 		}
 	}
