@@ -44,16 +44,7 @@ import (
 // stallTimeout gives up on a store that makes no progress.
 const stallTimeout = 30 * time.Second
 
-// These bound what a store can make a node hold. A listed name counts as its length and bytesPerName.
-const (
-	maxListingBytes, bytesPerName = 16 << 20, 32
-	listingTimeout                = 10 * time.Minute
-	// maxHeld is for the segments and snapshots that one plan or survey keeps from all its listings.
-	maxHeld = 1 << 19
-)
-
 var (
-	errTooMany = errors.New("the store lists more objects than an archive may have")
 	// ErrDamaged reports an object that is missing, or is not what was written.
 	ErrDamaged = errors.New("the archive is damaged")
 	// ErrNotArchived reports a moment that the archive never had, or no longer has.
@@ -68,43 +59,28 @@ type Archive struct {
 
 func (a Archive) path(name string) string { return path.Join(a.Key.ID(), name) }
 
-// visit shows a directory's contents, in order, until see returns false. The store may be a tenant's, which can say
-// anything, so the listing is bounded in its length and its time.
-func (a Archive) visit(ctx context.Context, dir, after string, see func(backup.Listed) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
-	defer cancel()
-	ctx, cancel = notify.WithStallTimeout(ctx, stallTimeout)
-	defer cancel()
-	advance, left := notify.Progress(ctx), maxListingBytes
-	if dir == servicesDir { // It has every instance of a cluster.
-		left *= 4
-	}
-	for listed, err := range a.Store.List(ctx, a.path(dir), after) {
-		if left -= len(listed.Name) + bytesPerName; err == nil && left < 0 {
-			err = fmt.Errorf("%s/%s: %w", a.Store, a.path(dir), errTooMany)
-		}
-		if advance(); err != nil || !see(listed) {
-			return err
-		}
-	}
-	return nil
-}
-
-// list returns what parse makes of a directory's contents. It leaves out any name that no archiver wrote.
-func list[T any](ctx context.Context, a Archive, dir string, parse func(backup.Listed) (T, bool)) (all []T, _ error) {
-	err := a.visit(ctx, dir, "", func(listed backup.Listed) bool {
-		if item, ok := parse(listed); ok {
-			all = append(all, item)
-		}
-		return true
-	})
-	return all, err
-}
-
 func (a Archive) remove(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	return a.Store.Remove(ctx, a.path(name))
+}
+
+// eraseRemoved has a bucket that keeps versions erase those that are chosen. See [backup.Store].
+func (a Archive) eraseRemoved(ctx context.Context, prefix string, chosen func(string, time.Time) bool) error {
+	const timeout = 6 * time.Hour
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ctx, cancel = notify.WithStallTimeout(ctx, stallTimeout)
+	defer cancel()
+	return a.Store.EraseRemoved(ctx, a.Key.ID()+"/"+prefix, chosen)
+}
+
+// unlessRetained lets an operator keep what has been pruned, by forbidding its erasure.
+func unlessRetained(err error) error {
+	if errors.Is(err, backup.ErrRetained) {
+		return nil
+	}
+	return err
 }
 
 const servicesDir = "services"

@@ -55,7 +55,7 @@ func (a Archive) ReadImage(ctx context.Context, digest string, use func(io.Reade
 // lastStored returns when the latest of a directory's first objects was stored, or zero if it has none.
 func (a Archive) lastStored(ctx context.Context, dir string) (last time.Time, found bool, _ error) {
 	left := 100
-	err := a.visit(ctx, dir, "", func(l backup.Listed) bool {
+	err := a.visit(ctx, dir, func(l backup.Listed) bool {
 		if found, left = true, left-1; l.Modified.After(last) {
 			last = l.Modified
 		}
@@ -88,5 +88,11 @@ func (a Archive) removeUnusedImage(ctx context.Context, digest string) error {
 			return err // It may yet take effect, so its announcement stays.
 		}
 	}
-	return errors.Join(err, a.remove(ctx, announcement))
+	if err = errors.Join(err, a.remove(ctx, announcement)); err != nil || used {
+		return err
+	}
+	for _, prefix := range []string{imageObject(digest), usesDir(digest) + "/", removalsDir(digest) + "/"} {
+		err = errors.Join(err, unlessRetained(a.eraseRemoved(ctx, prefix, func(string, time.Time) bool { return true })))
+	}
+	return err
 }

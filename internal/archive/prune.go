@@ -73,7 +73,12 @@ func prune(ctx context.Context, timelines []kept, keep time.Duration, now time.T
 			if err := t.notePruned(ctx, s.Index); err != nil {
 				return err
 			}
-			return t.removeBefore(ctx, s.Point)
+			if err := t.removeBefore(ctx, s.Point); err != nil {
+				return err
+			}
+			// What somebody else has removed since then can still be brought back.
+			isOlder := func(_ string, stored time.Time) bool { return !stored.After(s.Modified) }
+			return unlessRetained(t.eraseRemoved(ctx, dirOf(t.Service.Name)+"/", isOlder))
 		}
 	}
 	return nil
@@ -116,13 +121,13 @@ func (t Timeline) removeBefore(ctx context.Context, base Point) error {
 	}
 	removals, removing := errgroup.WithContext(ctx)
 	removals.SetLimit(parallelRemovals)
-	err = t.eachPage(removing, base.Index, func(page []Segment) error {
+	err = t.eachPage(removing, base.Index, func(page []Segment) (bool, error) {
 		for _, s := range page {
 			if s.Last <= base.Index && removing.Err() == nil {
 				removals.Go(func() error { return t.remove(removing, t.object("segments", s.name())) })
 			}
 		}
-		return removing.Err()
+		return true, removing.Err()
 	})
 	if err := errors.Join(removals.Wait(), err); err != nil {
 		return err
@@ -199,7 +204,9 @@ func (a Archive) erase(ctx context.Context, name string, timelines []kept) error
 			err = errors.Join(err, a.remove(ctx, path.Join(dirOf(name), note)))
 		}
 	}
-	return err
+	return errors.Join(err, a.eraseRemoved(ctx, dirOf(name)+"/", func(object string, _ time.Time) bool {
+		return !slices.ContainsFunc(left, func(t Timeline) bool { return strings.HasPrefix(object, t.Name+"/") })
+	}))
 }
 
 func endedPrefix(service id.Service) string { return fmt.Sprintf("ended-%d-", service.Incarnation) }
@@ -207,7 +214,7 @@ func endedPrefix(service id.Service) string { return fmt.Sprintf("ended-%d-", se
 // notes returns the empty objects that lie beside a name's timelines, with their times by the store's clock.
 func (a Archive) notes(ctx context.Context, name string) (map[string]time.Time, error) {
 	notes := map[string]time.Time{}
-	return notes, a.visit(ctx, dirOf(name), "", func(l backup.Listed) bool {
+	return notes, a.visit(ctx, dirOf(name), func(l backup.Listed) bool {
 		if !l.IsDir {
 			notes[l.Name] = l.Modified
 		}

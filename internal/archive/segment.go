@@ -127,9 +127,8 @@ const maxOverlaps = 64
 
 // visitSegments shows the segments that begin at or before an entry, newest first, until see returns false.
 func (t Timeline) visitSegments(ctx context.Context, through id.Index, see func(Segment) bool) error {
-	return t.visit(ctx, t.object("segments"), fmt.Sprintf("%016x", ^uint64(through)), func(l backup.Listed) bool {
-		s, ok := parseSegment(l)
-		return !ok || see(s)
+	return t.eachPage(ctx, through, func(page []Segment) (bool, error) {
+		return !slices.ContainsFunc(page, func(s Segment) bool { return !see(s) }), nil
 	})
 }
 
@@ -145,35 +144,13 @@ func (t Timeline) segments(ctx context.Context, after, through id.Index) (found 
 		} else {
 			passed++
 		}
-		return passed < maxOverlaps
+		return passed < maxOverlaps && len(found) <= maxHeld
 	})
+	if len(found) > maxHeld {
+		return nil, errTooMany
+	}
 	slices.Reverse(found)
 	return found, err
-}
-
-// eachPage shows all the segments that begin at or before an entry, newest first, a few thousand at a time.
-func (t Timeline) eachPage(ctx context.Context, through id.Index, use func([]Segment) error) error {
-	// That many pages hold four years of segments.
-	const perPage, maxPages = 4000, 1 << 14
-	for range maxPages {
-		var page []Segment
-		hasMore := false
-		err := t.visitSegments(ctx, through, func(s Segment) bool {
-			if hasMore = len(page) >= perPage && s.First != page[len(page)-1].First; hasMore {
-				through = s.First
-			} else {
-				page = append(page, s)
-			}
-			return !hasMore
-		})
-		if err == nil {
-			err = use(page)
-		}
-		if err != nil || !hasMore {
-			return err
-		}
-	}
-	return errTooMany
 }
 
 // chain returns those of some segments, which are oldest first, that go on from an entry without a break.

@@ -126,7 +126,7 @@ func (found inventory) lastEntry() (last id.Index) {
 
 // countSegments returns a timeline's runs.
 func (s *Survey) countSegments(ctx context.Context, t Timeline) (runs []Segment, _ error) {
-	err := t.eachPage(ctx, endOfLog, func(page []Segment) error {
+	err := t.eachPage(ctx, endOfLog, func(page []Segment) (bool, error) {
 		for _, run := range page {
 			s.Objects, s.Bytes = s.Objects+1, s.Bytes+run.Bytes
 			for ; len(runs) > 0 && runs[len(runs)-1].First <= run.Last+1; runs = runs[:len(runs)-1] {
@@ -134,10 +134,10 @@ func (s *Survey) countSegments(ctx context.Context, t Timeline) (runs []Segment,
 				run.Last, run.To = max(run.Last, later.Last), max(run.To, later.To)
 			}
 			if runs = append(runs, run); len(runs) > maxHeld {
-				return errTooMany
+				return false, errTooMany
 			}
 		}
-		return nil
+		return true, nil
 	})
 	slices.Reverse(runs)
 	return runs, err
@@ -200,8 +200,8 @@ func (s *Survey) Verify(ctx context.Context, fetched func(bytes int)) error {
 			}
 		}
 		if len(found.runs) > 0 {
-			if err := found.eachPage(ctx, found.runs[len(found.runs)-1].Last, func(page []Segment) error {
-				return s.verifySegments(ctx, found.Timeline, page, needed, fetched)
+			if err := found.eachPage(ctx, found.runs[len(found.runs)-1].Last, func(page []Segment) (bool, error) {
+				return true, s.verifySegments(ctx, found.Timeline, page, needed, fetched)
 			}); err != nil {
 				return err
 			}

@@ -49,7 +49,11 @@ func (b bounded) RoundTrip(r *http.Request) (*http.Response, error) {
 	case <-r.Context().Done():
 		return nil, context.Cause(r.Context())
 	}
-	defer time.AfterFunc(replyTimeout, closeBody).Stop()
+	timeout := replyTimeout
+	if isCompletion(r) {
+		timeout = completionTimeout
+	}
+	defer time.AfterFunc(timeout, closeBody).Stop()
 	reply, err := io.ReadAll(io.LimitReader(body, maxReplyBytes+1))
 	if err != nil {
 		return nil, err

@@ -72,6 +72,12 @@ func (s Server) client() (*minio.Client, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, errors.New("AWS_ENDPOINT_URL must be a URL such as https://s3.example.com")
 	}
+	if s.Transport == nil {
+		s.Transport, err = newPatient(endpoint.Scheme == "https")
+		if err != nil {
+			return nil, err
+		}
+	}
 	return minio.New(endpoint.Host, &minio.Options{
 		Secure: endpoint.Scheme == "https", Region: s.Region, Creds: keys, Transport: s.Transport,
 	})
@@ -231,10 +237,10 @@ func (u *upload) complete() error {
 	if u.err != nil {
 		return u.err
 	}
-	if _, err := u.core.CompleteMultipartUpload(u.ctx, u.bucket, u.key, u.id, u.sent, minio.PutObjectOptions{}); err != nil {
-		return u.failed(err)
-	}
-	return nil
+	return u.failed(awaitCompletion(u.ctx, func(ctx context.Context) error {
+		_, err := u.core.CompleteMultipartUpload(ctx, u.bucket, u.key, u.id, u.sent, minio.PutObjectOptions{})
+		return err
+	}))
 }
 
 func (o object) Open(ctx context.Context) (io.ReadCloser, int64, error) {

@@ -13,6 +13,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -29,10 +30,14 @@ type Store interface {
 	Save(ctx context.Context, name string, write func(io.Writer) error) error
 	// Open returns an object and its size. It fails with [fs.ErrNotExist] if there is none of that name.
 	Open(ctx context.Context, name string) (content io.ReadCloser, bytes int64, err error)
-	// List yields what lies directly in a directory, in order, from the first name that is greater than after.
+	// List yields what lies directly in a directory, in any order. A store that lists by name leaves out the names up
+	// to after. Any other may leave out any, unless after is empty.
 	List(ctx context.Context, dir, after string) iter.Seq2[Listed, error]
 	// Remove removes an object, if it is there.
 	Remove(ctx context.Context, name string) error
+	// EraseRemoved erases the old versions that a bucket keeps of removed or replaced objects, whose names have the
+	// prefix. It asks chosen about each, with the rest of its name. It may fail with [ErrRetained].
+	EraseRemoved(ctx context.Context, prefix string, chosen func(rest string, stored time.Time) bool) error
 	String() string
 }
 
@@ -111,7 +116,11 @@ func (d Directory) Remove(_ context.Context, name string) error {
 }
 
 // bucket is a [Store] whose objects' keys begin with that of root.
-type bucket struct{ root object }
+type bucket struct {
+	root object
+	// givesVersions is set once the store has given an object a version's ID.
+	givesVersions *atomic.Bool
+}
 
 // Bucket returns the store at s3://BUCKET or s3://BUCKET/PATH.
 func Bucket(location string, server Server) (Store, error) {
@@ -121,7 +130,7 @@ func Bucket(location string, server Server) (Store, error) {
 		return nil, errors.New("a bucket is named by s3://BUCKET or s3://BUCKET/PATH")
 	}
 	client, err := server.client()
-	return bucket{object{client, name, strings.Trim(prefix, "/")}}, err
+	return bucket{object{client, name, strings.Trim(prefix, "/")}, new(atomic.Bool)}, err
 }
 
 func (b bucket) String() string { return "s3://" + path.Join(b.root.bucket, b.root.key) }
@@ -132,8 +141,12 @@ func (b bucket) at(name string) object {
 
 func (b bucket) Put(ctx context.Context, name string, content []byte) error {
 	o, sum := b.at(name), md5.Sum(content)
-	_, err := minio.Core{Client: o.client}.PutObject(ctx, o.bucket, o.key, bytes.NewReader(content), int64(len(content)),
-		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+	stored, err := minio.Core{Client: o.client}.PutObject(ctx, o.bucket, o.key, bytes.NewReader(content),
+		int64(len(content)), base64.StdEncoding.EncodeToString(sum[:]), "",
+		minio.PutObjectOptions{DisableContentSha256: true})
+	if stored.VersionID != "" && stored.VersionID != "null" {
+		b.givesVersions.Store(true)
+	}
 	return o.failed(err)
 }
 
@@ -143,7 +156,7 @@ func (b bucket) Save(ctx context.Context, name string, write func(io.Writer) err
 
 func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
 	content, size, err := b.at(name).Open(ctx)
-	if refusal, ok := errors.AsType[minio.ErrorResponse](err); ok && refusal.Code == minio.NoSuchKey {
+	if isMissing(err) {
 		err = b.at(name).failed(fs.ErrNotExist)
 	}
 	return content, size, err
@@ -173,5 +186,14 @@ func (b bucket) List(ctx context.Context, dir, after string) iter.Seq2[Listed, e
 
 func (b bucket) Remove(ctx context.Context, name string) error {
 	o := b.at(name)
-	return o.failed(o.client.RemoveObject(ctx, o.bucket, o.key, minio.RemoveObjectOptions{}))
+	err := o.client.RemoveObject(ctx, o.bucket, o.key, minio.RemoveObjectOptions{})
+	if isMissing(err) { // Amazon's store answers 204 then, and Google's 404.
+		return nil
+	}
+	return o.failed(err)
+}
+
+func isMissing(err error) bool {
+	refusal, _ := errors.AsType[minio.ErrorResponse](err)
+	return refusal.Code == minio.NoSuchKey || refusal.Code == minio.NoSuchVersion
 }

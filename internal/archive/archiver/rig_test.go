@@ -95,7 +95,7 @@ func newRigAt(t *testing.T, cluster version.Cluster) *rig {
 	r := &rig{t: t, dir: t.TempDir(), log: map[id.Index]group.Entry{}, last: group.Origin.Index, term: 1}
 	r.record = catalog.Service{ID: id.Service{Name: "shop", Incarnation: 1}, State: catalog.Ready}
 	r.gate = version.NewGate(cluster)
-	r.store = &faultyStore{Store: backup.Directory(r.dir)}
+	r.store = &faultyStore{Store: storeIn(t, r.dir)}
 	r.archive = archive.Archive{Store: r.store, Key: archive.Key{1}}
 	r.wall.Store(time.Now().UnixNano())
 	r.volume = testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{}))
