@@ -24,4 +24,6 @@ var (
 	Layers = Feature{since: 5}
 	// LogStamps puts the primary's time in each entry that ends a cut.
 	LogStamps = Feature{since: 4}
+	// UnarchivedInstances lets a tombstone say that the archive may lack the last writes of the service's instances.
+	UnarchivedInstances = Feature{since: 5}
 )

@@ -10,10 +10,12 @@ and a retry of the write ran again.
 **Fix.** For each deletion since the moment, the archive must have the tombstone, or the version that the catalog recorded. Otherwise the restore is refused, and `--force` says what it risks.
 That also covers a forced deletion, and a later service of the name that was not archived.
 
-**What is left.** A deletion before `upgrade finish` recorded no version, and neither does a service's deletion for each of its instances. An instance can so lack keys if that deletion was forced.
-The check was not extended to those: it would also refuse sound archives of 0.3.0, whose `delete` did not wait for the tombstone to be stored. That is from reading, and was not built.
+**What the first fix missed.** A deletion by 0.3.0 recorded no version, and a service's deletion recorded none for its instances. Those were passed over.
+Now every incarnation that did not hand its keys on needs that proof, and an instance's is the tombstone in its own timeline.
+An instance may have no timeline at all, so a forced deletion also notes in the catalog that instances were left unarchived.
 
-**Cost.** Such a restore needs `--force`, where `--yes` was enough.
+**Cost.** Such a restore needs `--force`, where `--yes` was enough. So does a sound one across a deletion by 0.3.0, unless the tombstone was stored,
+and one of a deleted service's instance across its own `recover`.
 
 **Tests.** `TestKeysAreNotTakenForWholeIfTheArchiveLacksADeletedServicesEnd`, `TestARestoreShowsNothingAndBringsBackNoSecretUnasked`.
-`TestKeysAreNotTakenForWholeThoughADeletionRecordedNoVersion` is expected to fail.
+Also `TestKeysAreNotTakenForWholeThoughADeletionRecordedNoVersion`, `TestAnInstancesKeysAreWholeOnlyIfItsArchiveHasItsTombstone` and `TestAServicesKeysAreNotWholeIfItsDeletionLeftInstancesUnarchived`.

@@ -6,9 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/archive/restore"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -44,9 +46,6 @@ func TestKeysAreNotTakenForWholeIfTheArchiveLacksADeletedServicesEnd(t *testing.
 }
 
 func TestKeysAreNotTakenForWholeThoughADeletionRecordedNoVersion(t *testing.T) {
-	if testkit.KnownBug(t, "a key was left out") {
-		return
-	}
 	r := newRig(t)
 	a := r.lead()
 	r.shipped(a)
@@ -54,6 +53,43 @@ func TestKeysAreNotTakenForWholeThoughADeletionRecordedNoVersion(t *testing.T) {
 	r.crash(a)
 	if r.deletedAs(catalog.Ending{Incarnation: 1}).CarryKeys(t.Context(), nil, func(operator.Progress) {}) == nil {
 		t.Error("a key was left out in silence")
+	}
+}
+
+func TestAnInstancesKeysAreWholeOnlyIfItsArchiveHasItsTombstone(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		r := newRig(t)
+		parent := r.record
+		r.record.ID = id.Service{Name: "shop/ada", Incarnation: 2}
+		a := r.lead()
+		r.shipped(a)
+		if isForced {
+			r.unshipped(1)
+			r.crash(a)
+		} else {
+			r.retire(a)
+		}
+		forgotten := catalog.NoInstance("shop/ada", parent)
+		o := testkit.Must(new(restore.Restorer).Find(t.Context(), forgotten))
+		o.Archive, o.Owner = r.archive, archive.OwnerOf(parent).Instance(forgotten)
+		err := testkit.Must(o.At(t.Context(), r.now(), true)).CarryKeys(t.Context(), nil, func(operator.Progress) {})
+		if (err != nil) != isForced {
+			t.Errorf("after a deletion with force %t: %v", isForced, err)
+		}
+	}
+}
+
+func TestAServicesKeysAreNotWholeIfItsDeletionLeftInstancesUnarchived(t *testing.T) {
+	r := newRig(t)
+	r.retire(r.lead())
+	for last, fails := range map[*catalog.Last]bool{
+		{Version: 1, Release: 1}: false, {Release: 1}: true, {Version: 1, Release: 1, InstancesUnarchived: true}: true,
+	} {
+		m := r.deletedAs(catalog.Ending{Incarnation: 1, Last: *last})
+		m.Code.Spec = "{name: shop, image: shop, port: 80, state: /data, instances: {key: header X-Key}}"
+		if err := m.CarryKeys(t.Context(), nil, func(operator.Progress) {}); (err != nil) != fails {
+			t.Errorf("%+v: %v", *last, err)
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -54,27 +53,6 @@ func (m *Moment) CarryKeys(
 		m.keysThrough, _ = m.Operator.CommittedVersion(ctx, m.Record.ID)
 	}
 	return failures
-}
-
-// checkDeletions fails if a service of the name has been deleted since the moment, and none of the timelines has its
-// end. It may have left this store, or never have used it, or its deletion may have been forced.
-func (m *Moment) checkDeletions(ctx context.Context, timelines []archive.Timeline) error {
-	for _, ending := range m.Record.Endings {
-		isSince := ending.Incarnation >= m.Plan.Timeline.Service.Incarnation
-		if !isSince || ending.Unready || ending.Last.Release == 0 || m.Record.Tenant != m.Code.Tenant {
-			continue
-		}
-		if !slices.ContainsFunc(timelines, func(t archive.Timeline) bool {
-			if t.Service.Incarnation != ending.Incarnation {
-				return false
-			}
-			end, err := t.PlanEnd(ctx)
-			return err == nil && (end.Retired || ending.Last.Version != 0 && end.Version >= ending.Last.Version)
-		}) {
-			return fmt.Errorf("%s lacks the last writes of %s before a deletion", m.Archive.Store, m.Name)
-		}
-	}
-	return nil
 }
 
 // Sources returns those of a new service that begins at the moment, once [Moment.CarryKeys] has been called.
