@@ -37,7 +37,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ### The archive
 
 - By reading, a copy under another name can still refuse a key that its original passes on, [if the gateway that made it had seen no response since before the restore](bugs/a-restored-copy-refused-its-originals-keys.md).
-- Only a founder pins an incarnation's first version, so its crash during the first base leaves a gap: `TestACrashDuringAnIncarnationsFirstBaseLeavesNoGap`. [A pin at each copy was tried](bugs/a-crash-during-the-first-base-leaves-a-gap.md).
 - `archive check` prints the gaps that restarts left before `upgrade finish`, but not the seconds before each crash of that time. A restore to those is refused.
 - A primary whose node lacks `--archive` says so, but does not hand over to a member that has it.
 

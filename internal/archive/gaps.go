@@ -147,6 +147,9 @@ func (w *gapWalk) pass(s Snapshot) {
 		}
 		return
 	}
+	if w.open.Why == whyNoBase && slices.Contains(w.records, record{s.Index, unserved}) {
+		w.open = Gap{}
+	}
 	if b := w.beginning; w.open.Why != "" && !s.Time.Before(w.oldest) && len(w.gaps) <= maxDamage {
 		w.gaps = append(w.gaps, Gap{w.open.From, s.Time, w.open.Why, b.First == 0 || s.Index <= b.Adopted})
 	}

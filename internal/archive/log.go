@@ -109,6 +109,12 @@ func IsTombstone(stored group.Entry) bool {
 	return isTombstone
 }
 
+// EndsCut reports whether the entry may make a new version.
+func EndsCut(stored group.Entry) bool {
+	endsCut, _ := classify(stored.Data)
+	return endsCut
+}
+
 // classify counts an entry that it cannot read as a cut, since it may be one.
 func classify(data []byte) (endsCut, isTombstone bool) {
 	if data == nil {

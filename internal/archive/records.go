@@ -4,6 +4,7 @@ package archive
 // See journal/proving-a-restore.md.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,6 +47,8 @@ const (
 	joined recordKind = "joined"
 	// resumed says that the service's spec kept the time before the entry out of this store.
 	resumed recordKind = "resumed"
+	// unserved says that the incarnation answered no request before the entry, so no gap lies before its base.
+	unserved recordKind = "unserved"
 )
 
 type record struct {
@@ -126,6 +129,35 @@ func (t Timeline) joinedTo(ctx context.Context) (Timeline, id.Index, error) {
 // PutResumed records that the service's spec is the cause of the gap before a start.
 func (t Timeline) PutResumed(ctx context.Context, start id.Index) error {
 	return t.putRecord(ctx, record{start, resumed}, nil)
+}
+
+// PutUnserved records that the incarnation had answered no request by the entry.
+func (t Timeline) PutUnserved(ctx context.Context, base id.Index) error {
+	return t.putRecord(ctx, record{base, unserved}, nil)
+}
+
+// LateBase returns the entry of the timeline's first base, if that lies after an entry and is not its founder's.
+// Otherwise it returns zero. It fails with [ErrNoBase] while there is none.
+func (t Timeline) LateBase(ctx context.Context, after id.Index) (id.Index, error) {
+	snapshots, err := t.snapshots(ctx)
+	i := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Kind == Base })
+	if err != nil || i < 0 {
+		return 0, cmp.Or(err, ErrNoBase)
+	} else if snapshots[i].Index <= after {
+		return 0, nil
+	}
+	b, err := t.Beginning(ctx)
+	if err != nil || b.First == 0 {
+		return 0, cmp.Or(err, ErrNoBase)
+	} else if !b.IsLate && snapshots[i].Index <= b.First {
+		return 0, nil
+	}
+	all, err := t.records(ctx)
+	needsNone := func(r record) bool { return r.kind == joined || r.kind == resumed || r.kind == pruned && r.index != 0 }
+	if err != nil || slices.ContainsFunc(all, needsNone) {
+		return 0, err
+	}
+	return snapshots[i].Index, nil
 }
 
 // Beginning returns the zero Beginning if the timeline has none that is sound.

@@ -27,6 +27,7 @@ func newPurgeCommand() *cobra.Command {
 	addJSONFlag(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "only list what would be erased")
 	node := cmd.Flags().String("node", "", "keep to this `node`")
+	force := cmd.Flags().Bool("force", false, "also erase the last writes before a restore, if the archive lacks them")
 	confirmed := addFinalityFlag(cmd, "This erases what is set aside of %s. It may have the only copy of some writes.")
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := strings.Join(args, "")
@@ -40,8 +41,9 @@ func newPurgeCommand() *cobra.Command {
 		if name == "" || *dryRun || len(found.Items) == 0 {
 			return cmp.Or(printResult(cmd, found, printLeftovers), incomplete(found))
 		}
-		for _, item := range found.Items {
+		for i, item := range found.Items {
 			note(cmd, "%s has %s.", item.Node, describeLeftover(item))
+			found.Items[i].Force = *force
 		}
 		if err := confirmed(name); err != nil {
 			return err

@@ -160,6 +160,11 @@ func (h *Host) Leftovers(ctx context.Context, name string) ([]purge.Item, error)
 // other it erases only the item's directory, and only if that is set aside: the rest may have taken writes since.
 func (h *Host) Purge(item purge.Item) error {
 	service, dir := item.Service(), item.Path
+	if !item.Force {
+		if err := h.unarchived.Secure(service, dir); err != nil {
+			return err
+		}
+	}
 	h.erasing <- struct{}{}
 	defer func() { <-h.erasing }()
 	if record, _ := h.Catalog.Service(service.Name); !item.Deleted || !record.ShowsDeleted(service) {

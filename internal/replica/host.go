@@ -33,6 +33,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/replica/unarchived"
 )
 
 const (
@@ -44,7 +45,8 @@ const (
 // Host runs all the members on one node. It is safe for concurrent use.
 type Host struct {
 	*member.Node
-	demand telemetry.Tally
+	demand     telemetry.Tally
+	unarchived *unarchived.Copies
 
 	// erasing is a lock on the files of ended incarnations, and guards awaitsCommand.
 	erasing chan struct{}
@@ -85,6 +87,9 @@ func NewHost(cfg member.Config) (*Host, error) {
 	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}, held: map[string]id.Incarnation{}}
 	h.erasing, h.awaitsCommand = make(chan struct{}, 1), map[id.Service]time.Time{}
 	h.Leases = h.newLeaseKeeper()
+	h.unarchived = unarchived.New(unarchived.Config{
+		Disk: h.Disk, SetAside: h.SetAside, Stores: h.Archives, Vault: h.Vault, Record: h.Catalog.Service,
+	})
 	h.loadRecords()
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(func(node id.Node) {
@@ -119,6 +124,7 @@ func (h *Host) Run(ctx context.Context) error {
 	background.Go(func() { h.keepScrubbing(ctx) })
 	background.Go(func() { h.keepTendingUnread(ctx) })
 	background.Go(func() { h.followNodes(ctx) })
+	background.Go(func() { h.unarchived.Run(ctx) })
 	h.followServices(ctx)
 
 	h.Shutdown.Begin()

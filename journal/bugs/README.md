@@ -667,14 +667,14 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A rollback after a restore found no image](a-rollback-after-a-restore-found-no-image.md)
 - [A recovery did not say that its store's secrets might be lost](a-recovery-did-not-name-its-stores-secrets.md)
 - [A restored app can fail only as the primary (open)](a-restored-app-fails-only-as-the-primary.md)
-- [A crash during the first base leaves a gap (open)](a-crash-during-the-first-base-leaves-a-gap.md)
+- [A crash during the first base leaves a gap](a-crash-during-the-first-base-leaves-a-gap.md)
 - [An export cannot pass its filesystem's limit (open)](an-export-cannot-pass-its-filesystems-limit.md)
 - [A lost cluster's last writes are not in its archive (open)](a-lost-clusters-last-writes-are-not-archived.md)
 - [A primary's wrong clock makes a restore choose another moment (open)](a-wrong-clock-chooses-another-moment.md)
 - [A restore ran undone writes again if the archive had ended before the service](a-restore-ran-writes-again-that-its-archive-never-saw.md)
 - [A deleted service's restore went back to a store that its owner had left](a-restore-went-back-to-a-store-that-its-owner-had-left.md)
 - [A recovered instance was archived against its service's spec](a-recovered-instance-was-archived-against-its-spec.md)
-- [An outage of the store during a restore in place leaves a gap (open)](an-outage-in-mid-restore-leaves-a-gap.md)
+- [An outage of the store during a restore in place leaves a gap](an-outage-in-mid-restore-leaves-a-gap.md)
 - [A command that reached an old node skipped the new checks](a-command-reached-an-old-node.md)
 - [A node that went back erased the writes that it took after a deletion](going-back-erased-late-writes.md)
 - [A revoked token worked while the catalog was sealed](a-revoked-token-worked-in-a-sealed-catalog.md)

@@ -1,4 +1,4 @@
-# A crash during the first base leaves a gap (open)
+# A crash during the first base leaves a gap
 
 **Found by.** A test of the archiver.
 
@@ -12,6 +12,6 @@
 - If its copy was one cut later, the later moments were restored, but the survey still had a gap. An app that writes as it starts would make that the usual case.
 - Nothing tells a follower that the base is stored, so it kept its pin, and with it every block that is replaced.
 
-To end that, each follower would have to poll the store, or the log would need a new entry. That is too much for a refusal that loses no present data, so it was not kept.
+**Fix.** The same pin, with those two faults mended. See [stand-ins](../stand-ins.md).
 
-**Test.** `TestACrashDuringAnIncarnationsFirstBaseLeavesNoGap` is expected to fail.
+**Tests.** `TestACrashDuringAnIncarnationsFirstBaseLeavesNoGap`, `TestAFounderThatLosesPowerBeforeItsBaseIsStoredLeavesNoGap`.

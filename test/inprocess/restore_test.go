@@ -37,8 +37,9 @@ type undoing struct {
 	undone []string
 }
 
-func newUndoing(t *testing.T, sites int) *undoing {
-	c := newCluster(t, 1, sites)
+func newUndoing(t *testing.T, sites int) *undoing { return newUndoingIn(t, newCluster(t, 1, sites)) }
+
+func newUndoingIn(t *testing.T, c *cluster) *undoing {
 	c.registry.writeTime = 20 * time.Millisecond
 	c.create(specWith("never", ""))
 	founder, ctx := c.machines[0], t.Context()

@@ -121,6 +121,8 @@ type Archiver struct {
 	toldOfLag, toldOfHalt bool
 	// reading is the last that was begun, or nil.
 	reading *reading
+	// standIn is nil unless the member keeps the version that it was given.
+	standIn *standIn
 }
 
 // outcome is how a round has left the archive.
@@ -207,6 +209,7 @@ func (a *Archiver) Tick(asleep bool) {
 	if asleep && !a.owes() {
 		a.dates.points = nil
 	}
+	a.tendStandIn()
 	// A round that finds the archive turned off ends the uploads.
 	hasWork := a.owes() || a.departure != nil || a.wantsRound && (a.enabled() || a.last.busy)
 	isRecheckDue := a.leading && a.last.recheckAt != 0 && a.cfg.Clock() >= a.last.recheckAt
@@ -248,7 +251,7 @@ func (a *Archiver) lag() time.Duration {
 func (a *Archiver) NeedsLog() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.owes() || a.departure != nil
+	return a.owes() || a.departure != nil || a.standIn != nil
 }
 
 // Status returns nil unless the member leads, and its service is archived.
@@ -294,6 +297,11 @@ func (a *Archiver) Stop() {
 	a.rounds.Stop()
 	a.uploads.Wait()
 	a.held.Swap(nil).close()
+	a.mu.Lock()
+	pinned := a.standIn
+	a.standIn = nil
+	a.mu.Unlock()
+	pinned.close()
 }
 
 // pin is an upload that keeps a version's blocks on the disk.
@@ -307,6 +315,9 @@ type pin struct {
 func (a *Archiver) Relieve() {
 	a.mu.Lock()
 	present := a.version
+	if a.standIn != nil && a.standIn.base.Version < present {
+		a.standIn.giveUp()
+	}
 	a.mu.Unlock()
 	if upload := a.pinned.Load(); upload != nil && upload.version < present {
 		upload.cancel(errors.New("the node's disk is nearly full"))

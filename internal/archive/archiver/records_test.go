@@ -417,20 +417,6 @@ func TestACrashDuringTheBaseAfterARestartLeavesNoGap(t *testing.T) {
 	r.expectWhole(true)
 }
 
-func TestACrashDuringAnIncarnationsFirstBaseLeavesNoGap(t *testing.T) {
-	if testkit.KnownBug(t, "the base that it needs is missing") {
-		return
-	}
-	r := newRig(t)
-	uploading, _ := r.holdBases()
-	founder := r.found()
-	<-uploading
-	early := r.writes(2)
-	r.crash(founder)
-	r.lead()
-	r.expect(early...)
-}
-
 func TestACutThatFollowsTheTombstoneIsNotArchived(t *testing.T) {
 	r := newRig(t)
 	a := r.lead()

@@ -50,6 +50,8 @@ type Item struct {
 	// Writes counts [QueuedWrites], and Waiting those of them that have not ended.
 	Writes  int `json:"writes,omitempty"`
 	Waiting int `json:"waiting,omitempty"`
+	// Force has [Files] erased even if they have writes that are owed to the archive.
+	Force bool `json:"force,omitempty"`
 }
 
 // Service returns the incarnation that the item is of.

@@ -107,23 +107,6 @@ func TestNoFailureLetsUnarchivedWritesBeErasedInSilence(t *testing.T) {
 	}
 }
 
-func TestAnOutageAsARestoreStopsTheServiceLeavesNoGap(t *testing.T) {
-	if testkit.KnownBug(t, "the end of the replaced state is not archived") {
-		return
-	}
-	const lastFlush = 3
-	b := newBusyService(func(number int) error {
-		if number >= lastFlush {
-			return errors.New("the store is down")
-		}
-		return nil
-	})
-	r := retire.Request{Service: catalog.Service{ID: id.Service{Name: "shop"}}, Archived: true, SetsAside: true}
-	if result := testkit.Must(retire.Stop(t.Context(), b, r)); !b.groups["shop"].archived {
-		t.Errorf("the end of the replaced state is not archived: %v", result.Unarchived)
-	}
-}
-
 func TestAnAskerThatLeavesEarlyStopsNothing(t *testing.T) {
 	ctx, leave := context.WithCancel(t.Context())
 	b := newBusyService(func(int) error { leave(); return nil })

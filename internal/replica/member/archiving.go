@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -76,6 +77,7 @@ func (r *run) applyAndDate(s *store.Store, committed driver.Entry) (entry.Kind, 
 		return kind, err
 	} else if kind == entry.Tombstone {
 		r.archiver.Retired(committed.Index)
+		r.noteTombstone(committed.Position())
 		return kind, nil
 	}
 	if quiet, midCut := s.Moment(); !midCut {
@@ -86,6 +88,16 @@ func (r *run) applyAndDate(s *store.Store, committed driver.Entry) (entry.Kind, 
 	}
 	r.archiver.Applied(point)
 	return kind, nil
+}
+
+// noteTombstone lets the log be archived from a quarantined copy, if a restore is replacing the group.
+func (r *run) noteTombstone(at group.Position) {
+	if record := r.record(); record.Successor == nil && record.ID == r.ID {
+		return
+	}
+	if err := tail.NoteTombstone(r.node.Disk, r.files.VolumeDir(), r.ID.Incarnation, at); err != nil {
+		r.logger.Warn("noting the group's end", "error", err)
+	}
 }
 
 // FlushArchive has a leader store every write that was acknowledged before the call.
