@@ -10,6 +10,10 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Promises and availability
 
+### Starts
+
+- **A failed release leaves its writes to the old one if it has called the outside:** `TestAFailedTrialStartThatHasCalledOutLeavesNoWrite`. [Each other choice](outbound-calls.md#starts) repeats a call, or keeps an app from starting.
+
 ### Former members
 
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so. Voters that have restarted [wait for it too](bugs/voters-wait-for-the-catalog.md).

@@ -87,6 +87,8 @@ type Config struct {
 	Resources Resources
 	// Outbound lets the app reach what the runtime's policy allows.
 	Outbound bool
+	// FindGate returns what holds all that it sends there. Without it, nothing leaves.
+	FindGate outbound.GateFinder
 	// Internal lets it reach other services, with or without Outbound.
 	Internal outbound.Internal
 	// Trapped makes both of those lead nowhere. See [outbound.Trap].

@@ -258,7 +258,10 @@ func (c *Container) Run() error {
 				c.trap, err = outbound.OpenTrap()
 				return err
 			}
-			owner := outbound.Owner{Tenant: c.config.Tenant, Report: c.config.notices(), Watch: c.watchCall, Admit: c.admitCall}
+			owner := outbound.Owner{
+				Tenant: c.config.Tenant, Report: c.config.notices(), Watch: c.watchCall, Admit: c.admitCall,
+				FindGate: c.config.FindGate,
+			}
 			c.relay, err = open(policy, c.config.Internal, owner)
 			return err
 		})
@@ -458,6 +461,9 @@ func (c *Container) Close() error {
 func (c *Container) release() (err error) {
 	c.fate.inStop.Lock() // The relay may still be passing calls on.
 	defer c.fate.inStop.Unlock()
+	if c.relay != nil {
+		c.relay.Stop()
+	}
 	defer c.runtime.forget(c)
 	defer c.releaseImage()
 	c.tidying.Wait() // The start may still be using any of the containers.

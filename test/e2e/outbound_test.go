@@ -97,7 +97,13 @@ func serveOutside(t *testing.T) (certificatePEM []byte) {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 }
 
-var greeter = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "welcome") })
+// heard has the path of each request to the outside, and each name that was looked up there.
+var heard hearings
+
+var greeter = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	heard.add(r.URL.Path)
+	fmt.Fprint(w, "welcome")
+})
 
 func answerQueries(conn net.PacketConn, addresses map[string]string) {
 	for buffer := make([]byte, 4096); ; {
@@ -106,6 +112,7 @@ func answerQueries(conn net.PacketConn, addresses map[string]string) {
 		if err != nil || m.Unpack(buffer[:n]) != nil {
 			return
 		}
+		heard.add(m.Questions[0].Name.String())
 		m.Response, m.RecursionAvailable = true, true
 		if q := m.Questions[0]; q.Type == dnsmessage.TypeA && addresses[q.Name.String()] != "" {
 			m.Answers = []dnsmessage.Resource{{

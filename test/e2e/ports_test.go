@@ -262,6 +262,7 @@ func TestATenantsServicesCallEachOtherInPrivate(t *testing.T) {
 	calling := shopSpec.WithEnv("AT_START", call+"count")
 	hasty := calling.With(rig.Spec{"limits": rig.Spec{"start_timeout": "10s"}})
 	expectFailure(owner, deployArgs(owner, hasty), "in its rehearsal", "calls_at_start")
+	expectFailure(owner, deployArgs(owner, hasty, "--force"), "in its rehearsal", "calls_at_start")
 	owner.Deploy(calling.With(rig.Spec{"calls_at_start": true}))
 	if count := addNote(c, shop, "count"); count == "0" {
 		t.Error("an app that was stopping got no reply from another service")

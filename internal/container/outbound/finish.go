@@ -23,6 +23,8 @@ type call struct {
 	totalBytes *atomic.Int64
 	// awaitsReply is set if the app has sent bytes since it was last sent any.
 	awaitsReply, isReadToEnd atomic.Bool
+	// isAtGate is set while bytes for the outside, or their end, may still be waiting for a commit.
+	isAtGate atomic.Bool
 }
 
 func newCall(conn *socket.Conn, totalBytes *atomic.Int64) *call {
@@ -60,7 +62,7 @@ func (r *Relay) Finish(ctx context.Context) {
 
 func (r *Relay) mayHaveUnsent() bool {
 	for key := range r.open.Range {
-		if c := key.(*call); !c.isReadToEnd.Load() || c.awaitsReply.Load() {
+		if c := key.(*call); !c.isReadToEnd.Load() || c.awaitsReply.Load() || c.isAtGate.Load() {
 			return true
 		}
 	}

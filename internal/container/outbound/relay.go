@@ -4,7 +4,8 @@
 // connections and DNS queries are diverted to a [Relay] in the node, which asks
 // a [Policy] and then connects on its behalf. So no packet of an app's making
 // is ever on a wire, the host's routes and firewall are not touched, and if
-// anything here fails, the app is left with no network.
+// anything here fails, the app is left with no network. Each query, and the opening,
+// bytes and end of each connection, first wait at a [Gate].
 //
 // A Relay owns its goroutines, which have ended when [Relay.Close] returns.
 package outbound
@@ -46,6 +47,8 @@ const (
 type tenantName string
 
 var errNoDescriptors = errors.New("the service has all its share of the node's file descriptors")
+
+var errNoResolver = errors.New("the node has no resolver")
 
 var errUnread = errors.New("the app's connections hold too many unread bytes, and the node is short of memory for them")
 
@@ -90,6 +93,7 @@ type Relay struct {
 	report   io.Writer
 	watch    func(net.Conn, netip.AddrPort) (died func() bool)
 	admit    func(*socket.Conn) bool
+	findGate GateFinder
 	ports
 
 	carriedBytes atomic.Int64
@@ -115,6 +119,8 @@ type Owner struct {
 	Watch func(app net.Conn, wanted netip.AddrPort) (died func() bool)
 	// Admit, if set, reports whether the node has room for a connection that the app has made.
 	Admit func(app *socket.Conn) bool
+	// FindGate must be set for anything to reach the outside.
+	FindGate GateFinder
 }
 
 // Open makes a relay for the network namespace that the calling thread is in.
@@ -131,7 +137,7 @@ func Open(policy *Policy, internal Internal, owner Owner) (*Relay, error) {
 func OpenHeld(policy *Policy, internal Internal, owner Owner) (_ *Relay, err error) {
 	r := &Relay{
 		policy: policy, internal: internal, released: make(chan struct{}), drained: make(chan struct{}),
-		tenant: owner.Tenant, report: owner.Report, watch: owner.Watch, admit: owner.Admit,
+		tenant: owner.Tenant, report: owner.Report, watch: owner.Watch, admit: owner.Admit, findGate: owner.FindGate,
 	}
 	if r.ports, err = openPorts(policy != nil); err != nil {
 		return nil, err
@@ -156,6 +162,10 @@ func (r *Relay) awaitRelease() bool {
 	r.used.Store(true)
 	return notify.Await(r.ctx, r.released)
 }
+
+// Stop lets nothing more leave, and does not wait. It must precede the start of the next primary, whose gate
+// would otherwise vouch for what this container had sent.
+func (r *Relay) Stop() { r.stop() }
 
 // Close ends every connection.
 func (r *Relay) Close() error {
@@ -221,12 +231,13 @@ func (r *Relay) carry(accepted *net.TCPConn, app *call) {
 		r.carryInternal(app, died, host, int(wanted.Port()))
 		return
 	}
-	dialed, err := r.connect(wanted)
+	targets, err := r.targetsFor(wanted)
+	if err == nil {
+		err = r.carryOutside(app, died, targets)
+	}
 	if err != nil {
 		r.refuse(app, err)
-		return
 	}
-	r.join(app, socket.New(dialed), died)
 }
 
 // CarriedBytes returns how much has passed through the relay's connections, in both directions.
@@ -239,16 +250,29 @@ func (r *Relay) appEnd(app *call, died func() bool, shed func()) stream.Conn {
 	return stream.AppSocket(app, died)
 }
 
-// join carries a connection to the outside, and closes both its ends.
-func (r *Relay) join(app *call, far *socket.Conn, died func() bool) {
-	var wasShed atomic.Bool
-	shed := func() { wasShed.Store(true); app.Reset(); far.Reset() }
-	far.LimitUnsent(maxUnsentBytes)
-	far.Charge(r.holder(), shed)
-	_ = stream.Join(r.ctx, r.appEnd(app, died, shed), stream.Socket(far)) // Both ends have been told.
-	if wasShed.Load() {
-		r.refuse(app, errUnread)
+// carryOutside connects the app to the first target that answers, and closes both ends.
+func (r *Relay) carryOutside(app *call, died func() bool, targets []netip.AddrPort) error {
+	gate, err := r.awaitGate()
+	if err != nil {
+		return err
 	}
+	ctx, shed := context.WithCancelCause(r.ctx)
+	defer shed(nil)
+	// The first bytes wait for their cut while the opening waits for its own.
+	near := holdAt(gate, app, r.appEnd(app, died, func() { shed(errUnread); app.Reset() }))
+	defer func() { _ = near.Close() }()
+	if err := gate.AwaitOutbound(ctx); err != nil {
+		return err
+	}
+	dialed, err := dialFirst(ctx, targets)
+	if err != nil {
+		return err
+	}
+	far := socket.New(dialed)
+	far.LimitUnsent(maxUnsentBytes)
+	far.Charge(r.holder(), func() { shed(errUnread); app.Reset(); far.Reset() })
+	_ = stream.Join(ctx, near, stream.Socket(far)) // Both ends have been told.
+	return context.Cause(ctx)
 }
 
 // awaitDestination returns where a connection was meant to go, once it may.
@@ -267,24 +291,29 @@ func (r *Relay) holder() any {
 	return r
 }
 
-func (r *Relay) connect(wanted netip.AddrPort) (*net.TCPConn, error) {
+// targetsFor returns the addresses to try for a connection, or why it is forbidden.
+func (r *Relay) targetsFor(wanted netip.AddrPort) ([]netip.AddrPort, error) {
 	if r.policy == nil {
 		return nil, fmt.Errorf("%s is forbidden: the spec does not have `outbound: true`", wanted)
 	}
-	targets := []netip.AddrPort{wanted}
 	if wanted == relayAddress {
-		targets = r.policy.resolvers()
-	} else if err := r.policy.Check(wanted.Addr()); err != nil {
+		return r.policy.resolvers(), nil
+	}
+	if err := r.policy.Check(wanted.Addr()); err != nil {
 		return nil, fmt.Errorf("%s is forbidden: %w", wanted, err)
 	}
-	err := errors.New("the node has no resolver")
+	return []netip.AddrPort{wanted}, nil
+}
+
+func dialFirst(ctx context.Context, targets []netip.AddrPort) (far *net.TCPConn, err error) {
+	err = errNoResolver
+	dialer := net.Dialer{Timeout: dialTimeout}
 	for _, target := range targets {
-		var far *net.TCPConn
-		if far, err = (&net.Dialer{Timeout: dialTimeout}).DialTCP(r.ctx, "tcp", netip.AddrPort{}, target); err == nil {
-			return far, nil
+		if far, err = dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, target); err == nil {
+			break
 		}
 	}
-	return nil, err
+	return far, err
 }
 
 // acceptQueries drops what it has no room for, as any resolver would.
@@ -301,11 +330,8 @@ func (r *Relay) acceptQueries() {
 			query := slices.Clone(buffer[:n])
 			r.running.Go(func() {
 				defer func() { <-places }()
-				for _, resolver := range r.policy.resolvers() {
-					if answer, err := r.ask(resolver, query); err == nil {
-						_, _ = r.queries.WriteToUDPAddrPort(answer, asker) // the app asks again
-						return
-					}
+				if answer, err := r.resolve(r.policy.resolvers(), query); err == nil {
+					_, _ = r.queries.WriteToUDPAddrPort(answer, asker) // the app asks again
 				}
 			})
 		default:
@@ -313,11 +339,26 @@ func (r *Relay) acceptQueries() {
 	}
 }
 
+// resolve returns the first answer to a query. That waits at the gate, since a name can tell anything.
+func (r *Relay) resolve(resolvers []netip.AddrPort, query []byte) (answer []byte, err error) {
+	gate, err := r.awaitGate()
+	if err != nil {
+		return nil, err
+	}
+	if err := gate.AwaitOutbound(r.ctx); err != nil {
+		return nil, err
+	}
+	err = errNoResolver
+	for _, resolver := range resolvers {
+		if answer, err = r.ask(resolver, query); err == nil {
+			break
+		}
+	}
+	return answer, err
+}
+
 // ask passes bytes on without reading them.
 func (r *Relay) ask(resolver netip.AddrPort, query []byte) ([]byte, error) {
-	if !r.awaitRelease() {
-		return nil, net.ErrClosed
-	}
 	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(resolver))
 	if err != nil {
 		return nil, err

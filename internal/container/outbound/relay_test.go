@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -16,14 +17,14 @@ import (
 func relayed(t *testing.T, r *Relay) (app, far net.Conn) {
 	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer func() { _ = listener.Close() }()
-	connect := func() (net.Conn, *socket.Conn) {
-		outer := testkit.Must(net.Dial("tcp", listener.Addr().String()))
-		t.Cleanup(func() { _ = outer.Close() })
-		return outer, socket.New(testkit.Must(listener.AcceptTCP()))
+	if r.findGate == nil {
+		gate := newTestGate()
+		gate.open()
+		gate.attach(r)
 	}
-	app, toApp := connect()
-	far, toFar := connect()
-	r.running.Go(func() { r.join(newCall(toApp, &r.carriedBytes), toFar, func() bool { return false }) })
+	app = callThrough(t, r, listener)
+	far = testkit.Must(listener.Accept())
+	t.Cleanup(func() { _ = far.Close() })
 	return app, far
 }
 
@@ -79,8 +80,10 @@ func TestATenantsRelaysAnswerTogetherForTheirUnreadBytes(t *testing.T) {
 func TestNothingLeavesAHeldRelay(t *testing.T) {
 	resolver := testkit.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer func() { _ = resolver.Close() }()
+	gate := newTestGate()
+	gate.open()
 	held := func(use func(*Relay)) *Relay {
-		r := &Relay{released: make(chan struct{})}
+		r := &Relay{released: make(chan struct{}), findGate: gate.find}
 		r.ctx, r.stop = context.WithCancel(t.Context())
 		r.running.Go(func() { use(r) })
 		t.Cleanup(r.running.Wait)
@@ -88,7 +91,8 @@ func TestNothingLeavesAHeldRelay(t *testing.T) {
 		return r
 	}
 	query := func(text string) func(*Relay) {
-		return func(r *Relay) { _, _ = r.ask(resolver.LocalAddr().(*net.UDPAddr).AddrPort(), []byte(text)) }
+		resolvers := []netip.AddrPort{resolver.LocalAddr().(*net.UDPAddr).AddrPort()}
+		return func(r *Relay) { _, _ = r.resolve(resolvers, []byte(text)) }
 	}
 	held(func(r *Relay) { _, _ = r.awaitDestination(nil) }).stop() // It would panic if it looked for that.
 	discarded := held(query("discarded"))

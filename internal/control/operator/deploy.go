@@ -95,7 +95,9 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 			return Deployed{}, fmt.Errorf("%s no longer knows of this deploy, as happens if it is deleted or recovered meanwhile; `driftwell releases %[1]s` shows what it runs", name)
 		case r.State == release.Failed:
 			return Deployed{}, now.failure(r)
-		case r.State != release.Pending:
+		case r.Failure != "" && !accepted.Unchanged:
+			return Deployed{}, failureAfterTakeover(name, r)
+		case r.State != release.Pending && !now.mayBeStarting(r):
 			return Deployed{r.Number, now.History, accepted.Unchanged, now.warningsOf(r, accepted)}, nil
 		case !stall.Advances(Progress{Phase: now.Phase, Done: int64(r.Attempts)}) && stall.Over():
 			return Deployed{}, fmt.Errorf("release %d has made no progress for %v; it is recorded and goes on, so see `driftwell status %s`, and `driftwell releases %[3]s` for how it ends",
@@ -107,6 +109,18 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 			return Deployed{}, context.Cause(ctx)
 		}
 	}
+}
+
+// mayBeStarting reports whether a release may have become current by calling out, and have yet to become healthy.
+func (h HistoryReply) mayBeStarting(r release.Release) bool {
+	isNewest := h.History[len(h.History)-1].Number == r.Number
+	return r.Spec.Outbound && isNewest && h.Phase != ""
+}
+
+func failureAfterTakeover(name string, r release.Release) error {
+	err := fmt.Errorf("release %d does not start: %s. It had added a state directory and called out, so it has taken "+
+		"over all the same; deploy a correction, or use `driftwell rollback %s`", r.Number, r.Failure, name)
+	return &AppError{Err: err, Output: r.Output}
 }
 
 func (h HistoryReply) warningsOf(r release.Release, accepted ReleaseReply) []string {

@@ -442,6 +442,15 @@ func (b History) Fail(number id.Release, why string, output []string) History {
 	}).forgetOld(Failed)
 }
 
+// FailAfterTakeover notes that the first start of the current release has failed, though it stays current.
+func (b History) FailAfterTakeover(number id.Release, why string, output []string) History {
+	b = slices.Clone(b)
+	if r := &b[len(b)-1]; r.Number == number && r.State == Current {
+		r.Failure, r.Output = why, output
+	}
+	return b
+}
+
 // Abandon fails any pending release, in a history that a restore or a recovery has cut short. An instance is asked for
 // that release again under the same ID, and has yet to try it.
 func (b History) Abandon(why string) History {

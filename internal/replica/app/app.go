@@ -59,6 +59,8 @@ type Launcher struct {
 	Reader bool
 	// Carry, if set, serves the primary's connections to the services that its spec uses.
 	Carry outbound.Carrier
+	// FindGate returns what holds the primary's calls to the outside.
+	FindGate outbound.GateFinder
 	// Untried says that the release has never served. Its `port` may then be wrong, unless KeepsCode says that its
 	// image and spec are those of the current one.
 	Untried, KeepsCode bool

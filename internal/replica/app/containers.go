@@ -34,7 +34,7 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, (l.Primary || l.Reader) && l.Spec.Outbound
 	app.Trapped, app.HoldSyncs = l.Reader, l.HoldSyncs
 	if app.Internal.Hosts = l.Spec.InternalHosts(); l.Primary || l.Reader {
-		app.Internal.Carry = l.Carry
+		app.Internal.Carry, app.FindGate = l.Carry, l.FindGate
 	}
 	app.PrivateProxy = l.Spec.ProxyAddress.IsPrivate()
 	app.Tenant, app.RetryUntilReady = string(l.Tenant), true

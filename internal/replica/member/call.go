@@ -15,14 +15,32 @@ import (
 // carrier returns what serves the connections that an app with those `uses` makes to other services.
 func (m *Member) carrier(uses []spec.Use) outbound.Carrier {
 	return func(ctx context.Context, app stream.Conn, host string, port int) error {
-		// Only a primary's container can call, and ctx ends with it, before there can be another primary.
-		var p *primary.Primary
-		if m.changed.Until(ctx, func() bool { p = m.view.Load().primary(); return p != nil }) != nil {
-			return errors.New("the app is no longer the primary")
+		p, err := m.awaitCaller(ctx)
+		if err != nil {
+			return err
 		}
 		p.NoteCall(host)
 		find := targets.Used(m.node.Catalog, m.Sandbox.Tenant, uses, strings.TrimSuffix(host, spec.InternalSuffix), port)
 		// The app's first bytes wait for their cut while the other service is being found.
 		return m.node.Carry(ctx, p.HoldCall(app), m.ID.Name+spec.InternalSuffix, find)
 	}
+}
+
+// findGate is an [outbound.GateFinder].
+func (m *Member) findGate(ctx context.Context) (outbound.Gate, error) {
+	p, err := m.awaitCaller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// awaitCaller returns the primary whose container is making a call. Only a primary's can, and ctx ends with that
+// container, before there can be another primary.
+func (m *Member) awaitCaller(ctx context.Context) (p *primary.Primary, _ error) {
+	err := m.changed.Until(ctx, func() bool { p = m.view.Load().primary(); return p != nil })
+	if err != nil || ctx.Err() != nil {
+		return nil, errors.New("the app is no longer the primary")
+	}
+	return p, nil
 }

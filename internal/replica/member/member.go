@@ -162,6 +162,7 @@ func New(node *Node, record catalog.Service) *Member {
 		Service: m.ID, Tenant: record.Tenant, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
 		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,
 		Carrier:       m.carrier,
+		FindGate:      m.findGate,
 		ImageHeadroom: func() int64 { return node.FileHeadroomOf(record.Tenant) },
 		Creating:      func() bool { return m.record().State == catalog.Creating },
 	}

@@ -26,18 +26,37 @@ func (c heldCall) Unwrap() stream.Conn        { return c.Conn }
 func (c heldCall) Read(p []byte) (int, error) { return c.output.Read(p) }
 func (c heldCall) Close() error               { return c.output.Close() }
 
-// callGate is the Primary's gate. It asks for cuts at the two times when an app needs replies and none would come.
+// callGate is the Primary's gate for calls to other services.
 type callGate struct{ p *Primary }
 
 func (g callGate) Hold() stream.Hold {
-	p := g.p
+	h := g.p.holdCall(g.p.cfg.CallsOnTrial)
+	if g.p.cfg.CallsOnTrial || g.p.proven.Load() {
+		return h
+	}
+	return provenHold{h}
+}
+
+// provenHold also waits for a trial start to succeed, since a call to the outside may have that cut.
+type provenHold struct{ callHold }
+
+func (h provenHold) Wait(ctx context.Context) error {
+	if err := h.c.await(ctx, h.p.proven.Load); err != nil {
+		return err
+	}
+	return h.callHold.Wait(ctx)
+}
+
+// holdCall asks for cuts at the two times when an app needs replies and none would come: as it stops, and if
+// cutsTrial is set, in a trial start.
+func (p *Primary) holdCall(cutsTrial bool) callHold {
 	var h *sharedHold
-	onTrial := p.cfg.CallsOnTrial && !p.proven.Load()
+	onTrial := cutsTrial && !p.proven.Load()
 	p.commits.update(func(time.Duration) {
 		h = p.commits.joinNextHold()
-		p.commits.pipeline.Hurry(&h.Attempt)
-		if onTrial { // A running write may be waiting for the reply.
-			p.trialCall.Store(h)
+		p.commits.pipeline.Hurry(&h.Attempt) // A running write may be waiting for the reply.
+		if onTrial {
+			p.trial.call.Store(h)
 		}
 	})
 	if onTrial {

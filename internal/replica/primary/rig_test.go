@@ -76,8 +76,9 @@ type rig struct {
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
 	// proven, if set, makes the next primary a trial start.
-	proven       func() error
-	callsOnTrial bool
+	proven          func() error
+	callsOnTrial    bool
+	takesOverAtCall bool
 
 	holds           atomic.Int32 // on the mount
 	loans           atomic.Int32 // of room, for a start
@@ -160,7 +161,7 @@ func (r *rig) failOver() {
 		Streams: stream.NewRoom(1 << 20),
 		Last:    entry.Moment{Quiet: !r.unquiet, Locks: r.lastLocks},
 		Release: r.release, Suspects: &r.suspects, Proven: r.proven,
-		CallsOnTrial: r.callsOnTrial,
+		CallsOnTrial: r.callsOnTrial, TakesOverAtCall: r.takesOverAtCall,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{

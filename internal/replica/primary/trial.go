@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -14,14 +16,28 @@ import (
 
 // CallsWait explains the failure of a release that has called another service as it started.
 const CallsWait = "but a new release's calls wait until it is healthy, so that a failure changes nothing. " +
-	"If it needs their replies to start, set `calls_at_start: true` or use --force, " +
-	"in a deploy that adds no state directory"
+	"If it needs their replies to start, set `calls_at_start: true`, in a deploy that adds no state directory"
+
+const callsStay = "and neither what it did there nor what it had written by its last call has been undone"
 
 // UnprovenError ends a trial start whose app did not become healthy.
-// Nothing that the app wrote is in any cut, except by [Config.CallsOnTrial].
+// Nothing that the app wrote is in any cut, except for a call to the outside, or by [Config.CallsOnTrial].
 type UnprovenError struct{ Err error }
 
 func (e *UnprovenError) Error() string { return e.Err.Error() }
+
+// trial is what a Primary keeps of the calls in its trial start.
+type trial struct {
+	// call is the last hold that wants the start cut. It is set within [committer.update].
+	call atomic.Pointer[sharedHold]
+	// called has the services that the app has connected to.
+	called        sync.Map
+	calledOutside atomic.Bool
+
+	// The rest belongs to the goroutine that takes cuts. hasWaited is set once a call has had its outboundPatience.
+	changesAtStart    uint64
+	hasWaited, wasCut bool
+}
 
 // awaitTrial holds back the first cut until the app's first run is healthy.
 func (p *Primary) awaitTrial() (err error) {
@@ -44,39 +60,55 @@ func (p *Primary) awaitTrial() (err error) {
 
 // cutForCalls is [supervisor.waitFirstRun], and meanwhile takes the cuts for which the app's calls may ask.
 func (p *Primary) cutForCalls() (failure, err error) {
-	for over := false; !over && err == nil; {
-		err = p.app.changed.Until(p.ctx, func() bool {
-			over, failure = p.app.firstRun()
-			return over || p.trialCall.Load() != nil
-		})
-		if !over && err == nil {
-			err = p.commits.doTasks(p.trialCall.Swap(nil).isUncut)
+	var over bool
+	isOver := func() bool { over, failure = p.app.firstRun(); return over }
+	for err == nil {
+		err = p.app.changed.Until(p.ctx, func() bool { return isOver() || p.trial.call.Load() != nil })
+		switch {
+		case over || err != nil:
+			return failure, err
+		case p.putsOffTrialCut():
+			patience, cancel := context.WithTimeout(p.ctx, outboundPatience)
+			_ = p.app.changed.Until(patience, isOver) // The loop looks again.
+			cancel()
+			p.trial.hasWaited = true
+		case p.cfg.TakesOverAtCall:
+			return nil, nil
+		default:
+			p.trial.wasCut = true
+			err = p.commits.doTasks(p.trial.call.Swap(nil).isUncut)
 		}
 	}
-	return failure, err
+	return nil, err
 }
 
 // NoteCall must be told of each service that the app connects to.
 func (p *Primary) NoteCall(host string) {
 	if !p.proven.Load() {
-		p.calledOnTrial.Store(host, true)
+		p.trial.called.Store(host, true)
 	}
 }
 
 // withCalls adds to an [UnprovenError] what has become of the app's calls.
 func (p *Primary) withCalls(err error) error {
 	var hosts []string
-	for host := range p.calledOnTrial.Range {
+	for host := range p.trial.called.Range {
 		hosts = append(hosts, host.(string))
 	}
 	failure, failed := errors.AsType[*UnprovenError](err)
 	slices.Sort(hosts)
-	if !failed || len(hosts) == 0 {
+	if !failed {
 		return err
+	}
+	if p.trial.calledOutside.Load() && p.trial.wasCut {
+		failure = &UnprovenError{fmt.Errorf("%w. It had called the outside, %s", failure.Err, callsStay)}
+	}
+	if len(hosts) == 0 {
+		return failure
 	}
 	outcome := CallsWait
 	if p.cfg.CallsOnTrial {
-		outcome = "and neither what it did there nor what it had written by its last call has been undone"
+		outcome = callsStay
 	}
 	return &UnprovenError{fmt.Errorf("%w. It had called %s, %s", failure.Err, strings.Join(hosts, " and "), outcome)}
 }
@@ -104,11 +136,17 @@ func (p *Primary) AwaitCommits(ctx context.Context) error {
 
 // AwaitFirstRun returns once the app has been healthy or has failed, if it is meant to run.
 func (p *Primary) AwaitFirstRun(ctx context.Context) {
+	_ = p.FirstRunFailure(ctx) // The caller looks at the outcome in its own way.
+}
+
+// FirstRunFailure is [Primary.AwaitFirstRun], and returns how the app has failed, if it has.
+func (p *Primary) FirstRunFailure(ctx context.Context) (failure error) {
 	ctx, stop := notify.Either(ctx, p.ctx)
 	defer stop()
 	if !p.cfg.Spec.Stopped {
-		_, _ = p.app.waitFirstRun(ctx) // The caller looks at the outcome in its own way.
+		failure, _ = p.app.waitFirstRun(ctx) // An interruption is not the app's failure.
 	}
+	return failure
 }
 
 // AwaitHealthy returns once the app is healthy or is not meant to run, or else with how its next start has failed.

@@ -140,23 +140,13 @@ func (r *rig) crashIntoASlowStart() {
 	<-time.After(time.Second)
 }
 
-func TestAFailedTrialStartThatHasCalledOutLeavesNoWrite(t *testing.T) {
-	if testkit.KnownBug(t, "the old release finds") {
-		return
-	}
+// With calls_at_start, TestACallThatATrialStartMayMakeWaitsForItsStateToCommit shows what is left.
+func TestAFailedTrialStartThatHasCalledAServiceLeavesNoWrite(t *testing.T) {
 	withRig(t, func(r *rig) {
-		r.callsOnTrial = true
 		r.failTrial()
-		testkit.Check(r.t, systemfile.Jobs.Store(r.primary.cfg.Head, "half migrated"))
-		ours, apps := net.Pipe()
-		conn := r.primary.HoldCall(appStream{ours})
-		defer func() { _ = conn.Close() }()
-		r.listenTo(conn, apps, func() {}).say("hello")
+		r.note("half migrated")
+		r.callThrough(r.primary.HoldCall).say("hello")
 		<-r.primary.Done()
-		view, state := r.volume.View(), ""
-		defer view.Close()
-		if systemfile.Jobs.Load(view, &state) == nil {
-			r.t.Errorf("the old release finds %q", state)
-		}
+		r.expectCommittedNote("")
 	})
 }

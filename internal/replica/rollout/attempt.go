@@ -179,11 +179,11 @@ func (r *Rollout) warmUp(pending release.Release) (early bool) {
 	return need.Early && r.cfg.Store.Standby.HeadStart() > 0
 }
 
-// mayCall reports whether a release's calls may leave before it is healthy. What it has written commits with each, so
+// mayCall reports whether a release may call its `uses` before it is healthy. What it has written commits with each, so
 // the current release must be able to go on with that. It cannot if the layout has changed.
 func (r *Rollout) mayCall(pending release.Release) bool {
 	current := r.history().Current()
-	agreed := pending.Spec.CallsAtStart || pending.IsForced() || pending.HasAppOf(current)
+	agreed := pending.Spec.CallsAtStart || pending.HasAppOf(current)
 	return agreed && !layout.Grows(current.Spec, pending.Spec)
 }
 
@@ -193,6 +193,7 @@ func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succes
 	running, ended := context.WithCancelCause(r.ctx)
 	defer ended(nil)
 	trial := &leader.Trial{Release: pending, Calls: r.mayCall(pending), Output: output.From(sandbox.Primary), Ended: ended}
+	trial.TakesOverAtCall = pending.Spec.Outbound && layout.Grows(r.history().Current().Spec, pending.Spec)
 	trial.Judge = func(atStart capture.Stats) error {
 		succession := succession
 		atStart = r.cfg.Leader.WithoutLeftovers(atStart)
@@ -218,5 +219,24 @@ func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succes
 	if failure, ok := errors.AsType[*primary.UnprovenError](err); ok {
 		return &operator.AppError{Err: failure.Err, Output: output.Tail(sandbox.ErrorLines)}
 	}
+	if err == nil && trial.TakesOverAtCall {
+		return r.awaitStartAfterTakeover(pending, &output)
+	}
 	return err
+}
+
+// awaitStartAfterTakeover records the failure of a release that became current before it was healthy, for its deploy to
+// report.
+func (r *Rollout) awaitStartAfterTakeover(current release.Release, output *app.Output) error {
+	p := r.cfg.Leader.Primary()
+	if p == nil {
+		return nil
+	}
+	failure := p.FirstRunFailure(r.ctx)
+	if failure == nil {
+		return nil
+	}
+	return r.edit(func(h release.History) (release.History, error) {
+		return h.FailAfterTakeover(current.Number, failure.Error(), output.Tail(sandbox.ErrorLines)), nil
+	})
 }

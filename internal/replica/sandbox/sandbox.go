@@ -124,6 +124,8 @@ type Sandbox struct {
 	ImageHeadroom func() int64
 	// Carrier returns what serves the connections of an app with those `uses`.
 	Carrier func([]spec.Use) outbound.Carrier
+	// FindGate returns what holds the primary's calls to the outside.
+	FindGate outbound.GateFinder
 	// Creating reports whether the service's first deploy is under way.
 	Creating func() bool
 	// OnMount, if set, is told the outcome of each try at a mount, other than a rehearsal's.
@@ -158,7 +160,7 @@ func (s *Sandbox) BareLauncher(r release.Release, kind string) app.Launcher {
 	l := app.Launcher{
 		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Tenant: s.Tenant, Spool: s.Spool,
 		Output: s.Output.From(kind), Primary: kind == Primary, Parsers: &s.parsers,
-		HoldSyncs: kind == Primary && r.Spec.HoldsSyncs(),
+		HoldSyncs: kind == Primary && r.Spec.HoldsSyncs(), FindGate: s.FindGate,
 	}
 	if len(r.Spec.Uses) > 0 {
 		l.Carry = s.Carrier(r.Spec.Uses)

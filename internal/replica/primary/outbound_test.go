@@ -1,0 +1,142 @@
+package primary
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/state/systemfile"
+	"github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// callThrough returns the far end of a connection that the app has made.
+func (r *rig) callThrough(hold func(stream.Conn) stream.Conn) *subscriber {
+	ours, apps := net.Pipe()
+	conn := hold(appStream{ours})
+	r.t.Cleanup(func() { _ = conn.Close() })
+	return r.listenTo(conn, apps, func() {})
+}
+
+// note is a write of the app's, for no request.
+func (r *rig) note(text string) {
+	testkit.Check(r.t, systemfile.Jobs.Store(r.primary.cfg.Head, text))
+	r.changes.Add(1)
+}
+
+func (r *rig) expectCommittedNote(want string) {
+	r.t.Helper()
+	view, got := r.volume.View(), ""
+	defer view.Close()
+	if err := systemfile.Jobs.Load(view, &got); got != want {
+		r.t.Errorf("the committed state has %q and %v, want %q", got, err, want)
+	}
+}
+
+func TestACallToTheOutsideWaitsForItsRequestsIDToCommit(t *testing.T) {
+	withRig(t, func(r *rig) {
+		outside := r.callThrough(r.primary.HoldOutbound)
+		r.holdCommits()
+		r.expect(r.post("a", "/slow"), "held")
+		outside.say("charge")
+		outside.expect("held")
+		r.releaseCommits()
+		outside.expect("charge")
+
+		r.holdCommits()
+		r.expect(r.post("b", "/"), "held")
+		outside.say("undone")
+		r.failOver()
+		outside.expect("interrupted")
+		r.expect(r.post("a", "/slow"), "in-doubt")
+	})
+}
+
+func TestAPrimaryWithoutAQuorumKeepsItsCallsAndSendsNothing(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/"), "1")
+		outside := r.callThrough(r.primary.HoldOutbound)
+		r.deposed.Store(true)
+		outside.say("poll")
+		outside.expect("held")
+		r.deposed.Store(false)
+		outside.expect("poll")
+
+		r.deposed.Store(true)
+		opened := make(chan error)
+		go func(p *Primary) { opened <- p.AwaitOutbound(r.t.Context()) }(r.primary)
+		outside.say("stale")
+		outside.expect("held")
+		r.failOver()
+		outside.expect("interrupted")
+		if <-opened == nil {
+			r.t.Error("a deposed primary may open a connection")
+		}
+	})
+}
+
+func TestATrialStartThatFailsSoonAfterItsCallHasToldTheOutsideNothing(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.failTrial()
+		<-time.After(r.startTime - outboundPatience/2)
+		r.note("half migrated")
+		outside := r.callThrough(r.primary.HoldOutbound)
+		outside.say("telemetry")
+		outside.expect("interrupted")
+		r.expectCommittedNote("")
+	})
+}
+
+func TestATrialStartThatNeedsTheOutsideIsCutForIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.failTrial()
+		outside, service := r.callThrough(r.primary.HoldOutbound), r.callThrough(r.primary.HoldCall)
+		outside.say("nothing is written yet")
+		outside.expect("nothing is written yet")
+
+		r.note("paid")
+		service.say("reserve")
+		outside.say("charge")
+		<-time.After(outboundPatience / 2)
+		r.expectCommittedNote("")
+		outside.expect("charge")
+		r.expectCommittedNote("paid")
+		service.expect("held")
+
+		<-time.After(r.startTime - r.primary.now() - outboundPatience/2)
+		r.note("damaged")
+		testkit.Check(r.t, outside.app.Close())
+		<-r.primary.Done()
+		r.expectCommittedNote("paid")
+		if !strings.Contains(r.primary.Err().Error(), "called the outside") {
+			r.t.Errorf("it has ended with: %v", r.primary.Err())
+		}
+	})
+}
+
+func TestATrialStartOnANewLayoutTakesOverBeforeItsCallLeaves(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startTime, r.takesOverAtCall = time.Minute, true
+		r.proven = func() error { r.note("current"); return nil }
+		r.failOver()
+		outside := r.callThrough(r.primary.HoldOutbound)
+		outside.say("hello")
+		<-time.After(outboundPatience / 2)
+		outside.expect("hello")
+		r.expectCommittedNote("current")
+	})
+}
+
+func TestAFailedTrialStartThatHasCalledOutLeavesNoWrite(t *testing.T) {
+	if testkit.KnownBug(t, "the committed state has \"half migrated\"") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.failTrial()
+		r.note("half migrated")
+		r.callThrough(r.primary.HoldOutbound).say("hello")
+		<-r.primary.Done()
+		r.expectCommittedNote("")
+	})
+}

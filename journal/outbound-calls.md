@@ -1,0 +1,54 @@
+# Calls to the outside wait for a commit
+
+## The problem
+
+An app with `outbound: true` synced "charged", and only then called a payment service. Its primary was cut off, the client retried the same key at another site, and the service was called again.
+That guard works on one server. Here the app's `fsync` returned at once, and the call left before anything had committed.
+`TestAKeyChargesOnceThoughItsPrimaryIsCutOff` counted two charges on 0.4.0, and two DNS queries from the primary that was cut off.
+
+## The design
+
+All that an app sends out already passes `container/outbound`, whichever container, command or job sends it. There is no other UDP than DNS. The relay now holds four things as `uses` holds bytes (I2):
+a DNS query, a connection's opening, its bytes, and its clean end. Each waits for a cut that began after it, and if that cut is empty, for a quorum to confirm the primary.
+
+- **The waits overlap.** The relay reads up to 32 MiB ahead, and a connection's first bytes wait beside its opening.
+- **`hold: sync` changes nothing here.** The tenant vouches only for what its ports show.
+- **A lost quorum delays a call, and does not break it,** for as long as the primary lasts.
+- **A stop waits for what is still held,** for up to 3 s. Its old rule, that the app spoke last, would have dropped a `QUIT` that a late reply had overtaken.
+- **A relay stops before its container's `Close` returns.** It used to close in the background. By reading, it could then have given a dead container's call to the next primary's gate, also for `uses`.
+
+## Starts
+
+A first deploy, a failover, a move and a wake are cut whenever a call asks for it, so an app that needs the network starts as before. A new release's trial start is the hard case, since it commits nothing until it is healthy.
+Three things are wanted: the app starts, no call rests on state that is undone, and a failed release leaves no write. If a release writes, and then cannot go on without a reply, only two can be had.
+
+| Option | Gives up | Outcome |
+|---|---|---|
+| Let the call leave uncommitted, as 0.4.0 did | the second | On 0.4.0, `TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall` finds one charge and no record of it. |
+| Hold calls until the release is healthy, as for `uses` | the first | Not built. Such an app would need a change to its spec. |
+| Refuse calls in the trial of a release that passed its rehearsal without them | the first, in part | Not built. An app that fetches something once as it starts, and carries on if it cannot, would lack it after every deploy. |
+| Cut the trial for the call | the third | Chosen. `TestAFailedTrialStartThatHasCalledOutLeavesNoWrite` is an expected failure. |
+
+These narrow what is given up:
+
+- The rehearsal has no network, so a release that is simply broken fails there and changes nothing.
+- The first call after a write waits a second. A start that succeeds or fails within it is never cut.
+- A connection's end always waits that second. We had missed this: the first version committed a release's last write, because its exit closed a connection.
+- A release that adds a state directory becomes current with that cut, since the old one may not run on the new layout. If it then fails, `deploy` says so, and the service is down until it is corrected.
+
+`--force` used to imply `calls_at_start`. It no longer does, since whoever forces past one check has not agreed to that.
+
+## What it costs
+
+Three nodes on one busy machine, with a load average over 100 on 32 cores. The receiver was a Python server in a neighbouring network namespace. Times are medians of 41 calls of one byte each way, and the upload is 512 MiB on one connection.
+At 20 ms there were three alternating runs of each program, and at 2 ms one.
+
+| | Before, sites 20 ms apart | After | Before, 2 ms apart | After |
+|---|---|---|---|---|
+| A call on a new connection | 1.6 to 2.7 ms | 23.6 to 24.5 ms | 1.5 ms | 4.6 ms |
+| On an open one | 0.3 to 0.5 ms | 21.7 to 22.1 ms | 0.3 ms | 2.9 ms |
+| On an open one, after a write | 1.1 to 1.7 ms | 25.5 to 26.2 ms | 1.3 ms | 5.4 ms |
+| Upload | 296 to 459 MiB/s | 200 to 251 MiB/s | 454 MiB/s | 501 MiB/s |
+
+So each flight of bytes costs one round trip to a quorum. By counting, HTTPS to a new host has three or four: DNS, the opening with the hello, and the request. We did not measure the effect on other requests.
+A call's cut lists every running write, so more of them are in doubt after a failover. A new release that writes and then waits for a reply starts a second later. Bytes that are held when the app crashes are dropped.

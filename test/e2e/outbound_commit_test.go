@@ -1,0 +1,115 @@
+package e2e_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// hearings counts what the outside is told.
+type hearings struct {
+	mu    sync.Mutex
+	times map[string]int
+}
+
+func (h *hearings) add(what string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.times == nil {
+		h.times = map[string]int{}
+	}
+	h.times[what]++
+}
+
+func (h *hearings) of(what string) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.times[what]
+}
+
+func callerSpec() rig.Spec {
+	return jotterSpec("shop").With(rig.Spec{"port": 8080, "outbound": true, "readers": "none"})
+}
+
+func tell(path string) string { return "post http://example.com" + path + " key" }
+
+func TestAKeyChargesOnceThoughItsPrimaryIsCutOff(t *testing.T) {
+	if !runApart(t) {
+		return
+	}
+	serveOutside(t)
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	s := c.Deploy(callerSpec(), "--primary", "london")
+	const charge = "add; post http://" + publicIP + "/charge key"
+	s.Expect("200", "london-1", "POST /", tell("/control"))
+
+	c.Must(c.Isolate(t.Context(), "london-1", false))
+	var cutOff sync.WaitGroup
+	cutOff.Go(func() { s.Send("london-1", "POST /", "add; post http://secret.example/ key") })
+	cutOff.Go(func() { s.Send("london-1", "POST /", charge, "Idempotency-Key", "order-17") })
+	cutOff.Wait()
+	s.Expect("200", "paris-1", "POST /", charge, "Idempotency-Key", "order-17")
+	if charges, queries := heard.of("/charge"), heard.of("secret.example."); charges != 1 || queries != 0 {
+		t.Errorf("the outside has had %d charges, and %d queries from the primary that was cut off", charges, queries)
+	}
+}
+
+func TestAnAppThatNeedsTheOutsideStartsAndStopsInEveryWay(t *testing.T) {
+	if !runApart(t) {
+		return
+	}
+	serveOutside(t)
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	spec := callerSpec().WithEnv("AT_START", "add; "+tell("/start")).WithEnv("AT_STOP", "add; "+tell("/stop"))
+	s := c.Deploy(spec, "--primary", "london")
+	expect := func(after string, starts, stops int) {
+		t.Helper()
+		c.Eventually("the app to have started and stopped after "+after, func() error {
+			notes := s.Send("rome-1", "GET /", "").Body
+			if heard.of("/start") != starts || heard.of("/stop") != stops || notes != fmt.Sprint(starts+stops) {
+				return fmt.Errorf("%d starts, %d stops and %s notes", heard.of("/start"), heard.of("/stop"), notes)
+			}
+			return nil
+		})
+	}
+	expect("its first deploy", 1, 0)
+	c.Run("restart", s.Name)
+	expect("a restart", 2, 1)
+	c.Deploy(spec.WithEnv("RELEASE", "2"), "--skip-rehearsal")
+	expect("a deploy", 3, 2)
+
+	// The old release cannot run on a volume that has made room for a second directory.
+	wider := spec.With(rig.Spec{"state": []string{"/data", "/more"}})
+	c.Deploy(wider, "--skip-rehearsal")
+	expect("a deploy that adds a directory", 4, 3)
+	c.Run("move", s.Name, "--primary", "paris")
+	expect("a move", 5, 4)
+	s.AwaitRedundant()
+	c.Must(c.Kill(t.Context(), "paris-1"))
+	expect("a failover", 6, 4)
+}
+
+func TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall(t *testing.T) {
+	if !runApart(t) {
+		return
+	}
+	serveOutside(t)
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	s := c.Deploy(callerSpec(), "--primary", "london")
+	failing := callerSpec().WithEnv("AT_START", "add; "+tell("/charge")+"; add; fail")
+
+	expectFailure(c, deployArgs(c, failing), "in its rehearsal")
+	says(t, s.Expect("200", "london-1", "GET /", ""), "0")
+	expectFailure(c, deployArgs(c, failing, "--skip-rehearsal"), "goes on serving", "had called the outside")
+	if notes := s.Expect("200", "london-1", "GET /", "").Body; notes != "1" || heard.of("/charge") != 1 {
+		t.Errorf("the old release finds %s notes of %d charges", notes, heard.of("/charge"))
+	}
+
+	wider := failing.With(rig.Spec{"state": []string{"/data", "/more"}})
+	expectFailure(c, deployArgs(c, wider, "--skip-rehearsal"), "has taken over")
+	c.Run("rollback", s.Name, "--force")
+	s.Expect("200", "london-1", "GET /", "")
+}
