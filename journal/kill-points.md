@@ -17,7 +17,8 @@ These three were judged by reading, and not built.
 **What it shows.** A store that is spoilt from one `pwrite` to the next, with no pause between them, now fails (`TestAMomentOfLossThatNoRandomKillMeetsIsFound`).
 
 **What it costs.** One start of the app for each operation, in each write's first run and in one later run. The limit was 20 s, and is now 5 minutes, after which the rest is
-untested and `check` exits 1. Small apps' trials take about as long as before: three of them took 8 to 9 s then, and 8 s now, on a busy machine.
+untested and `check` exits 1. In one run each on a busy machine, three trials of a small store took 8 to 9 s before and 8 s after. One of a SQLite app that opens its
+database for each request took 31 s before and 98 s after.
 
 **What is left.** Stores through `mmap` are sampled every millisecond. A write that takes another path only now and then, such as a checkpoint, is tried only if a sample causes it.
 With cgroup v1 alone, a freeze that takes over 10 ms is begun again, and an operation can slip through.

@@ -49,6 +49,9 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 		return declared, "", err
 	}
 	declared = declared.WithNamesAtEth0()
+	if err := checkNewKeys(declared, s.Peers.Gate().Allows); err != nil {
+		return declared, "", err
+	}
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}

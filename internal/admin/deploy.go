@@ -91,6 +91,9 @@ func (s *Server) deployFirst(
 	if err != nil {
 		return Deployed{}, err
 	}
+	if err := checkFirstSecrets(request, first); err != nil {
+		return Deployed{}, err
+	}
 	self, _ := s.Catalog.Node(s.self)
 	if _, err := s.awaitFounder(r.Context(), declared, owner, self.Site, declared.Voters()); err != nil {
 		return Deployed{}, err

@@ -33,6 +33,8 @@ import (
 type Config struct {
 	Spec  spec.Spec
 	Image *image.Image
+	// Secrets are given to the containers as a node gives them.
+	Secrets map[string]string
 	// Samples are sent in order, the writes among them several times over.
 	Samples []Sample
 	// State, if set, opens an archive of the files to start from.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path"
 	"path/filepath"
 	"slices"
@@ -74,8 +75,10 @@ func (s *stage) openRuntime(context.Context) error {
 	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec.WithNamesAtEth0(), Spool: spool}
 	s.launcher.Spec.Readers = spec.ReadersLive
 	s.launcher.HeldFor = s.stepper.heldFor
+	s.launcher.Secrets = map[string]string{}
+	maps.Copy(s.launcher.Secrets, s.cfg.Secrets)
 	if s.cfg.Spec.HasInstances() {
-		s.launcher.Secrets = map[string]string{spec.InstanceVariable: spec.TrialKey}
+		s.launcher.Secrets[spec.InstanceVariable] = spec.TrialKey
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ type checkFlags struct {
 	requests, importDir   string
 	strict, write, asJSON bool
 	earlyWait, killTime   time.Duration
+	secrets               func() (map[string]string, error)
 }
 
 func newCheckCommand() *cobra.Command {
@@ -60,6 +61,7 @@ func newCheckCommand() *cobra.Command {
 		"with early_start, how long the app must wait for its state")
 	cmd.Flags().DurationVar(&f.killTime, "kill-time", appcheck.DefaultKillTime,
 		"how long to go on restarting the app, after each file operation of the sample writes")
+	f.secrets = addSecretsFlag(cmd)
 	cmd.Flags().BoolVar(&f.strict, "strict", false, "also fail if anything that the spec relies on has a warning")
 	cmd.Flags().BoolVar(&f.write, "write", false, "put what is recommended into the spec's file")
 	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print JSON")
@@ -81,14 +83,22 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) error {
 	if err := checkImportDir(f.importDir); err != nil {
 		return err
 	}
+	given, err := f.secrets()
+	if err != nil {
+		return err
+	}
 	if err := requireHost("check"); err != nil {
 		return err
 	}
 	if err := container.Isolate(); err != nil {
 		return err
 	}
+	secrets, err := file.secrets(cmd, given)
+	if err != nil {
+		return err
+	}
 	note(cmd, "Trying %s with %d sample requests...", file.Name, len(samples))
-	report, err := f.try(cmd.Context(), file, samples)
+	report, err := f.try(cmd.Context(), file, samples, secrets)
 	if err != nil {
 		return err
 	}
@@ -123,14 +133,17 @@ func (f *checkFlags) samples(file specFile) (samples []appcheck.Sample, advice [
 	return samples, nil, nil
 }
 
-func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.Sample) (_ *appcheck.Report, err error) {
+func (f *checkFlags) try(
+	ctx context.Context, file specFile, samples []appcheck.Sample, secrets map[string]string,
+) (_ *appcheck.Report, err error) {
 	dir, err := os.MkdirTemp("", "driftwell-check-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	config := appcheck.Config{
-		Spec: file.Spec, Samples: samples, EarlyWait: f.earlyWait, KillTime: f.killTime, Dir: filepath.Join(dir, "trial"),
+		Spec: file.Spec, Secrets: secrets, Samples: samples,
+		EarlyWait: f.earlyWait, KillTime: f.killTime, Dir: filepath.Join(dir, "trial"),
 	}
 	if config.Image, err = unpackImage(ctx, file, dir); err != nil {
 		return nil, file.unusableImage(err)

@@ -113,7 +113,12 @@ func newDeployCommand() *cobra.Command {
 		}
 		defer client.Close()
 		request := admin.Deployment{Spec: file.text, Primary: id.Site(*primary), Tenant: *owner, Rollout: *rollout}
-		if request.Secrets, err = secrets(); err != nil {
+		given, err := secrets()
+		if err != nil {
+			return err
+		}
+		request.Secrets, err = file.secrets(cmd, given)
+		if err != nil {
 			return err
 		}
 		warnOfErasure(cmd, client, file.Name)

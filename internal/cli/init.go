@@ -115,10 +115,10 @@ func newInitCommand() *cobra.Command {
 		}
 		mode := fs.FileMode(0o644)
 		if len(from.files) > 0 {
-			mode = 0o600 // It holds the values of variables, which may be passwords.
+			mode = 0o600 // It holds the values of variables, and one may be a password that looks like none.
 		}
 		if err := disk.WriteNew(*output, mode, []byte(text)); errors.Is(err, fs.ErrExist) {
-			return fmt.Errorf("%s exists already: remove it, or name another file with --output", *output)
+			return errExists(*output)
 		} else if err != nil {
 			return err
 		}
@@ -131,6 +131,10 @@ func newInitCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+func errExists(output string) error {
+	return fmt.Errorf("%s exists already: remove it, or name another file with --output", output)
 }
 
 // draft returns the text of a valid spec for the image and command in args.

@@ -31,7 +31,7 @@ type composeSource struct {
 	images map[string]string
 }
 
-// draft returns the text of a valid spec, and tells the user what it lacks.
+// draft returns the text of a valid spec, and tells the user what it lacks. It writes the files with its passwords.
 func (from composeSource) draft(cmd *cobra.Command, given starter, output string) (string, error) {
 	d, err := compose.Convert(cmd.Context(), from.files[0], compose.Options{
 		Web: from.web, Port: given.port, State: given.state, Images: from.images, Environ: os.Environ(),
@@ -52,9 +52,25 @@ func (from composeSource) draft(cmd *cobra.Command, given starter, output string
 	for _, text := range d.Notes {
 		note(cmd, "  - %s", printable(text))
 	}
-	text := composeText(d, cmp.Or(given.name, nameOfImage(d.Project)), filepath.Dir(output))
-	_, err = spec.Parse(output, []byte(text))
-	return text, err
+	name, stem := cmp.Or(given.name, nameOfImage(d.Project)), strings.TrimSuffix(output, filepath.Ext(output))
+	if output == "-" {
+		stem = name
+	}
+	if stem, err = filepath.Abs(stem); err != nil {
+		return "", err
+	}
+	secretsFile, private := setPasswordsApart(&d, stem)
+	if output != "-" { // Otherwise the spec may be kept anywhere.
+		secretsFile = nearbyFile(filepath.Dir(output), secretsFile)
+	}
+	text := composeText(d, name, filepath.Dir(output), secretsFile)
+	if _, err := spec.Parse(output, []byte(text)); err != nil {
+		return "", err
+	}
+	if output != "-" && disk.Exists(output) {
+		return "", errExists(output)
+	}
+	return text, private.write(cmd)
 }
 
 func inspectBriefly(ctx context.Context, ref string) (image.Declared, error) {
@@ -67,7 +83,7 @@ func inspectBriefly(ctx context.Context, ref string) (image.Declared, error) {
 }
 
 // composeText writes a draft as a spec that will be kept in dir.
-func composeText(d compose.Draft, name, dir string) string {
+func composeText(d compose.Draft, name, dir, secretsFile string) string {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 	container := func(indent string, c compose.Container) {
@@ -100,6 +116,9 @@ func composeText(d compose.Draft, name, dir string) string {
 		line("# - %s", printable(text))
 	}
 	line("name: %s", yamlText(name))
+	if len(d.Secrets) > 0 {
+		line("secrets: %s # has the value of each ${secret:NAME} below", yamlText(secretsFile))
+	}
 	container("", d.App)
 	text.WriteString(portsText(d.RawPorts, d.SparePorts))
 	if len(d.Scratch) > 0 {

@@ -48,7 +48,7 @@ func TestComposeFilesBecomeSpecs(t *testing.T) {
 		d, err := compose.Convert(t.Context(), filepath.Join("testdata", "compose", test.Cmd, "compose.yaml"), options)
 		testkit.Check(t, err)
 		d.Notes = append(d.Refusals, d.Notes...)
-		text := composeText(d, nameOfImage(d.Project), ".")
+		text := composeText(d, nameOfImage(d.Project), ".", "./secrets.env")
 		_, err = spec.Parse(test.Cmd, []byte(text))
 		testkit.Check(t, err)
 		return strings.TrimSuffix(text, readsText)
@@ -134,7 +134,7 @@ func FuzzCompose(f *testing.F) {
 			if err != nil {
 				return
 			}
-			got, err := spec.Parse("", []byte(composeText(d, "app", ".")))
+			got, err := spec.Parse("", []byte(composeText(d, "app", ".", "a.env")))
 			injected := got.Outbound != d.Outbound || got.F != spec.Default().F
 			if err == nil && (injected || len(got.Env) != len(d.App.Env) || !slices.Equal(got.Command, d.App.Command)) {
 				t.Errorf("the draft %+v became %+v", d, got)
@@ -173,7 +173,7 @@ func TestInitFromComposeSharesAVolume(t *testing.T) {
 	} {
 		besideShop(sh, job)
 		d := testkit.Must(compose.Convert(t.Context(), sh.path("compose.yaml"), compose.Options{}))
-		if s := testkit.Must(spec.Parse("", []byte(composeText(d, "a", ".")))); fmt.Sprint(s.Sidecars[0].Shares) != want {
+		if s := testkit.Must(spec.Parse("", []byte(composeText(d, "a", ".", "")))); fmt.Sprint(s.Sidecars[0].Shares) != want {
 			t.Errorf("%s gave %v", job, s.Sidecars[0].Shares)
 		}
 	}
@@ -235,8 +235,10 @@ func TestInitFromComposeKeepsPasswordsFromOtherAccounts(t *testing.T) {
 	besideShop(sh, "environment: {DB: 'postgres://shop:sesame@db/shop'}, volumes: ['./a.key:/a.key:ro']")
 	testkit.Check(t, os.WriteFile(sh.path("a.key"), []byte("key"), 0o600))
 	sh.run("init --compose $DIR/compose.yaml --name shop -o $DIR/shop.yaml", exitOK,
-		"the values of DB.", "/a.key loses its mode 0600")
-	if mode := testkit.Must(os.Stat(sh.path("shop.yaml"))).Mode(); mode != 0o600 {
-		t.Errorf("the spec has the mode %v", mode)
+		"secrets: DB_PASSWORD.", "/a.key loses its mode 0600")
+	for _, name := range []string{"shop.yaml", "shop.secrets.env"} {
+		if mode := testkit.Must(os.Stat(sh.path(name))).Mode(); mode != 0o600 {
+			t.Errorf("%s has the mode %v", name, mode)
+		}
 	}
 }

@@ -62,6 +62,10 @@ type Draft struct {
 	// CPUs and MemoryBytes are zero if the file does not settle them.
 	CPUs        float64
 	MemoryBytes int64
+	// Secrets has the passwords, by the names under which the containers refer to them.
+	Secrets map[string]string
+	// PrivateTexts are those of the containers' files that hold a password, and so must not be written in a spec.
+	PrivateTexts []string
 	// Notes are sentences on what was not carried over, and on what was chosen. They may quote any text of the file's.
 	Notes []string
 	// Refusals are like Notes, for what a container needs and the draft lacks.
@@ -167,6 +171,7 @@ func (c *conversion) convertServices() error {
 		return errors.New("no service has a volume, so there is nothing to replicate: " +
 			"say with --state which directory holds the app's data")
 	}
+	c.extractSecrets()
 	c.App = c.web.converted
 	for _, s := range sidecars {
 		c.judgeJob(s)

@@ -3,7 +3,6 @@ package compose
 import (
 	"encoding/json"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -95,39 +94,8 @@ func (c *conversion) reachesOutside(s *service) bool {
 	return s.NetworkMode == "host" || s.NetworkMode == "bridge"
 }
 
-var (
-	secretName = regexp.MustCompile(`(?i)PASS|SECRET|TOKEN|CREDENTIAL|(_|API)KEYS?$|_(PWD?|SALT|AUTH)$`)
-	// secretText finds a password in a URL, a connection string or a flag, and a private key.
-	secretText = regexp.MustCompile(`(?i)(://|^)[^\s:/@]*:[^\s/@][^\s@]*@|(password|pwd|secret|token|key)=\S|` +
-		`--[\w-]*(pass|password|secret|token) \S|PRIVATE KEY-`)
-)
-
-// likelySecrets names what the spec has of a service that may be, or hold, a password.
-func (s *service) likelySecrets() (names []string) {
-	for name, value := range s.converted.Env {
-		if secretName.MatchString(name) || secretText.MatchString(value) {
-			names = append(names, name)
-		}
-	}
-	commands := map[string][]string{"command": s.converted.Command, "healthcheck": s.converted.HealthCheck.Command}
-	for key, command := range commands {
-		if secretText.MatchString(strings.Join(command, " ")) {
-			names = append(names, s.Name+"'s "+key)
-		}
-	}
-	return names
-}
-
 // noteCommonDifferences names those that come from no one service.
 func (c *conversion) noteCommonDifferences() {
-	var secrets []string
-	for _, s := range c.services {
-		secrets = append(secrets, s.likelySecrets()...)
-	}
-	if slices.Sort(secrets); len(secrets) > 0 {
-		c.Notes = append(c.Notes, "The spec now holds the values of "+strings.Join(slices.Compact(secrets), ", ")+
-			". A cluster stores specs unencrypted, so move passwords to `driftwell secrets set`.")
-	}
 	if c.hasNetworks {
 		c.Notes = append(c.Notes, "The file's networks keep no containers apart, and fix no addresses. "+oneNetwork)
 	}

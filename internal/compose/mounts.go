@@ -266,5 +266,8 @@ func (c *conversion) mountObject(
 	if use.UID != "" || use.GID != "" || use.Mode != nil {
 		c.notef(s, "The uid, gid and mode of %s are not carried over. It is root's, and all can read it.", file.Path)
 	}
+	if isSecret := dir != "/"; isSecret && file.Text != "" {
+		c.PrivateTexts = append(c.PrivateTexts, file.Text)
+	}
 	c.addFile(s, file)
 }

@@ -108,6 +108,7 @@ func (s *Spec) read(root value, isNew bool) {
 		"scratch":     later,
 		"command":     list(&s.Command, anyText),
 		"env":         readEnv(&s.Env),
+		"secrets":     scalar(&s.SecretsFile, parseSource),
 		"forward":     later,
 		"schedule":    later,
 		"sidecars":    later,

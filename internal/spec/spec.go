@@ -44,6 +44,8 @@ type Spec struct {
 	// NamesAtEth0 is set for a spec with sidecars as it is deployed. No spec's text has it. A release that is older
 	// has servers that may listen on the loopback alone. See [Spec.IsNamedAtDetour].
 	NamesAtEth0 bool `json:"names_at_eth0,omitempty"`
+	// SecretsFile is the .env file that a deploy takes secrets from. With it, the spec may refer to secrets.
+	SecretsFile string `json:"secrets,omitempty"`
 	// Schedule has the jobs that run at set times.
 	Schedule []Job `json:"schedule,omitempty"`
 	// StopGrace is as the spec gives it: zero if it gives none, and [NoStopGrace] for `0s`. See [Spec.Grace].

@@ -100,11 +100,13 @@ func (e example) spec(c *rig.Cluster) rig.Spec {
 			Services map[string]struct{ Image string }
 		}
 		c.Must(yaml.Unmarshal(testkit.Must(os.ReadFile(file)), &compose))
-		args := []string{"init", "--compose", file, "--output", "-"}
+		output := filepath.Join(c.T.TempDir(), "driftwell.yaml")
+		args := []string{"init", "--compose", file, "--output", output}
 		for name, service := range compose.Services {
 			args = append(args, "--image", name+"="+buildImage(c, service.Image))
 		}
-		text = c.Run(args...)
+		c.Run(args...)
+		dir, text = filepath.Dir(output), testkit.Must(os.ReadFile(output))
 	} else {
 		text = testkit.Must(os.ReadFile(filepath.Join(dir, "driftwell.yaml")))
 	}
@@ -112,6 +114,9 @@ func (e example) spec(c *rig.Cluster) rig.Spec {
 	var spec map[string]any
 	c.Must(yaml.Unmarshal(text, &spec))
 	spec["image"] = buildImage(c, spec["image"])
+	if file, ok := spec["secrets"].(string); ok {
+		spec["secrets"] = filepath.Join(dir, file)
+	}
 	sidecars, _ := spec["sidecars"].(map[string]any)
 	for _, sidecar := range sidecars {
 		keys := sidecar.(map[string]any)

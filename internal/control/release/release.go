@@ -400,6 +400,9 @@ func (r Request) after(current Release) (Release, error) {
 	if len(next.Secrets) > MaxSecrets {
 		return next, Refusef("a service may have %d secrets", MaxSecrets)
 	}
+	if err := next.Spec.CheckSecrets(next.SecretNames()); err != nil {
+		return next, Refusal(err.Error())
+	}
 	if err := current.Spec.CheckSuccessor(next.Spec, next.Forced); err != nil {
 		return next, Refusal(err.Error())
 	}

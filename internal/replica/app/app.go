@@ -45,7 +45,7 @@ type Launcher struct {
 	Spec    spec.Spec
 	// Tenant owns the service, and is empty for the operator's.
 	Tenant id.Tenant
-	// Secrets are added to every container's environment, and masked in the output.
+	// Secrets are given to the containers as [spec.Spec.WithSecrets] says, and masked in the output.
 	Secrets map[string]string
 	// Spool buffers the app's answers.
 	Spool *exchange.Spool

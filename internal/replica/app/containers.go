@@ -2,7 +2,6 @@ package app
 
 import (
 	"io"
-	"maps"
 	"path"
 
 	"github.com/driftwell/driftwell/internal/container"
@@ -48,15 +47,17 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 
 // describe returns what is particular to one container.
 func (l Launcher) describe(c spec.Sidecar) (container.Config, error) {
+	c, err := l.Spec.WithSecrets(c, l.Secrets)
+	if err != nil {
+		return container.Config{}, err
+	}
 	img, user, err := l.Image.For(l.Spec, c.Name)
 	config := container.Config{
 		Name: c.Name, Aliases: c.Aliases, Image: img, FileSource: l.Image.Files(),
-		Command: c.Command, User: &user, WorkingDir: c.WorkingDir, Init: c.Init, Env: map[string]string{},
+		Command: c.Command, User: &user, WorkingDir: c.WorkingDir, Init: c.Init, Env: c.Env,
 		StopSignal: c.StopSignal, HealthCheck: container.HealthCheck(c.HealthCheck), MadeDirs: l.Spec.MadeInRoot(c),
 		NamedAtEth0: l.Spec.IsNamedAtEth0(c), NamedAtDetour: l.Spec.IsNamedAtDetour(c),
 	}
-	maps.Copy(config.Env, c.Env)
-	maps.Copy(config.Env, l.Secrets)
 	for _, file := range c.Files {
 		source := spec.NestedPath(c.Name, file.Path)
 		config.Files = append(config.Files, container.Directory{Source: source, Target: file.Path})

@@ -1,0 +1,85 @@
+package spec
+
+// A spec with `secrets` may write ${secret:NAME} in a container's variables, command and health check. The spec is
+// stored in the clear on every node, so the value is put in only as the container starts.
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// SecretRefPrefix begins a reference to a secret.
+const SecretRefPrefix = "${secret:"
+
+var secretRef = regexp.MustCompile(regexp.QuoteMeta(SecretRefPrefix) + `([^}]*)\}`)
+
+// SecretRef returns the text that stands for a secret's value.
+func SecretRef(name string) string { return SecretRefPrefix + name + "}" }
+
+// ReplaceTexts returns the container with each text that may refer to a secret replaced.
+func (c Sidecar) ReplaceTexts(replace func(text string) string) Sidecar {
+	c.Env = maps.Clone(c.Env)
+	for _, name := range slices.Sorted(maps.Keys(c.Env)) {
+		c.Env[name] = replace(c.Env[name])
+	}
+	for _, command := range []*[]string{&c.Command, &c.HealthCheck.Command} {
+		*command = slices.Clone(*command)
+		for i, word := range *command {
+			(*command)[i] = replace(word)
+		}
+	}
+	return c
+}
+
+// ReferredSecrets returns the sorted names of the secrets that the spec refers to.
+func (s Spec) ReferredSecrets() (names []string) {
+	if s.SecretsFile == "" { // The text means nothing special then.
+		return nil
+	}
+	for _, c := range s.Containers() {
+		c.ReplaceTexts(func(text string) string {
+			for _, ref := range secretRef.FindAllStringSubmatch(text, -1) {
+				names = append(names, ref[1])
+			}
+			return text
+		})
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// CheckSecrets returns an error if the spec refers to a secret that is not among those given.
+func (s Spec) CheckSecrets(given []string) error {
+	missing := slices.DeleteFunc(s.ReferredSecrets(), func(name string) bool { return slices.Contains(given, name) })
+	if len(missing) > 0 {
+		return fmt.Errorf("the spec refers to secrets that %s would not have: %s; put them in %s, or give --secrets",
+			s.Name, strings.Join(missing, ", "), s.SecretsFile)
+	}
+	return nil
+}
+
+// WithSecrets returns one of the spec's containers as it runs. A secret that the spec refers to goes only to those
+// places. Any other is a variable in every container.
+func (s Spec) WithSecrets(c Sidecar, secrets map[string]string) (Sidecar, error) {
+	referred := s.ReferredSecrets()
+	c = c.ReplaceTexts(func(text string) string {
+		if len(referred) == 0 {
+			return text
+		}
+		return secretRef.ReplaceAllStringFunc(text, func(ref string) string {
+			return secrets[secretRef.FindStringSubmatch(ref)[1]]
+		})
+	})
+	if c.Env == nil {
+		c.Env = map[string]string{}
+	}
+	for name, value := range secrets {
+		if !slices.Contains(referred, name) {
+			c.Env[name] = value
+		}
+	}
+	return c, s.CheckSecrets(slices.Collect(maps.Keys(secrets)))
+}
