@@ -119,6 +119,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Abuse](abuse.md) | What bounds the time and memory that an input causes? |
 | [Real apps](real-apps.md) | What did other people's apps trip over? |
 | [Compose files](compose.md) | What does a spec need, for a Compose file to run as it is? |
+| [Jobs that run once](deploy-jobs.md) | How does a Compose file's seed run at a deploy, and never at a failover? |
 | [Where `check` kills an app](kill-points.md) | How can a trial meet every state that a kill could leave? |
 | [Each new feature, timed](feature-timings.md) | Does each work from the command line, and how long does it take? |
 | [A wrong `state`](wrong-state.md) | How is a mistake in a spec noticed before it costs the data? |

@@ -257,7 +257,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Sidecars, Compose files and commands
 
-- [A job is known to be safe to repeat only by signs](bugs/a-one-off-job-ran-at-every-start.md), and a database [only by its port](bugs/a-proxy-called-from-the-loopback.md).
+- A database is known [only by its port](bugs/a-proxy-called-from-the-loopback.md).
 - `check` tries `early_start` for a bounded time.
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
 - Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.

@@ -192,6 +192,7 @@ func (s *Server) receive(
 	}
 	if request.Import {
 		material.State, material.Restored = payload, request.Restore
+		material.SkippedJobs = request.SkippedJobs
 	}
 	if service.Tenant != "" {
 		owner, _ := s.Catalog.Tenant(service.Tenant)

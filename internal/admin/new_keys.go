@@ -17,6 +17,7 @@ func checkNewKeys(declared spec.Spec, allows func(version.Feature) bool) error {
 		feature version.Feature
 	}{
 		{"secrets", declared.SecretsFile != "", version.SecretRefs},
+		{"at_deploy", len(declared.DeployJobs()) > 0, version.DeployJobs},
 	} {
 		if key.isUsed && !allows(key.feature) {
 			return errorf(Conflict, "the previous release cannot read `%s`; "+

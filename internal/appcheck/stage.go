@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/deployjobs"
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/reader"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -109,7 +110,7 @@ func (s *stage) startPrimary(ctx context.Context, syncs *syncTrap) (err error) {
 	}
 	s.closers = append(s.closers, s.mount.Close)
 	s.launcher.Untried, s.launcher.ChecksProtocol = true, true
-	if s.primary, err = s.start(ctx, s.mount, syncs); err != nil {
+	if s.primary, err = s.start(ctx, s.mount, s.head, syncs); err != nil {
 		return err
 	}
 	s.launcher.Untried, s.launcher.ChecksProtocol = false, false
@@ -141,9 +142,10 @@ func (s *stage) close() (err error) {
 // unhealthyError is an app that was started and never became ready.
 type unhealthyError struct{ error }
 
-func (s *stage) start(ctx context.Context, mount *capture.Mount, syncs *syncTrap) (*app.App, error) {
+func (s *stage) start(ctx context.Context, mount *capture.Mount, view *volume.View, syncs *syncTrap) (*app.App, error) {
 	launcher, output := s.launcher, &app.Output{}
 	launcher.Output, launcher.HoldSyncs = output.From("app"), syncs != nil
+	launcher.DeployJobs = deployjobs.In(view, launcher.Spec, launcher.Image)
 	started, err := launcher.Start(mount.Dir())
 	if err != nil {
 		return nil, fmt.Errorf("the app could not be started: %w", err)
@@ -241,7 +243,7 @@ func (s *stage) restart(ctx context.Context, next *successor, when string) (err 
 	if err := next.stop(); err != nil {
 		return err
 	}
-	if next.App, err = s.start(ctx, next.mount, nil); errors.As(err, &unhealthyError{}) {
+	if next.App, err = s.start(ctx, next.mount, next.view, nil); errors.As(err, &unhealthyError{}) {
 		return &recoveryError{when, err}
 	}
 	return err

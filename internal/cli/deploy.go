@@ -96,7 +96,7 @@ func newDeployCommand() *cobra.Command {
 	}
 	importDir := cmd.Flags().String("import", "", "start from the files in this `directory`, which must not change meanwhile")
 	primary := cmd.Flags().String("primary", "", "the `site` of the first primary")
-	owner := addTenantFlag(cmd)
+	owner, jobs := addTenantFlag(cmd), addJobFlags(cmd)
 	secrets, rollout := addSecretsFlag(cmd), addRolloutFlags(cmd)
 	addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -107,12 +107,16 @@ func newDeployCommand() *cobra.Command {
 		if err := checkImportDir(*importDir); err != nil {
 			return err
 		}
+		if err := jobs.check(file.Spec, *importDir != ""); err != nil {
+			return err
+		}
 		client, err := connect(cmd)
 		if err != nil {
 			return err
 		}
 		defer client.Close()
 		request := admin.Deployment{Spec: file.text, Primary: id.Site(*primary), Tenant: *owner, Rollout: *rollout}
+		request.SkippedJobs = jobs.skip
 		given, err := secrets()
 		if err != nil {
 			return err

@@ -176,6 +176,7 @@ func settingLines(c compose.Container, dir string) (lines []string) {
 	}
 	check := c.HealthCheck
 	lineIf(c.Run != spec.RunAlways, "run: %s", c.Run)
+	lineIf(c.AtDeploy, "at_deploy: true")
 	lineIf(c.AfterApp, "after_app: true")
 	lineIf(c.User != "", "user: %s", yamlText(c.User))
 	lineIf(c.WorkingDir != "", "working_dir: %s", yamlText(c.WorkingDir))

@@ -174,7 +174,6 @@ func (c *conversion) convertServices() error {
 	c.extractSecrets()
 	c.App = c.web.converted
 	for _, s := range sidecars {
-		c.judgeJob(s)
 		c.Sidecars = append(c.Sidecars, s.converted)
 	}
 	c.StartTimeout = min(c.StartTimeout+spec.Default().Limits.StartTimeout, maxStartTimeout)

@@ -58,6 +58,9 @@ func summary(d compose.Draft) string {
 	}
 	for _, s := range d.Sidecars {
 		text += fmt.Sprintf("\n%s runs %s at %d, %[1]s shares %[4]v", s.Name, s.Run, s.Port, s.Shares)
+		if s.AtDeploy {
+			text += "\n" + s.Name + " runs at deploys"
+		}
 	}
 	for _, s := range append(d.Sidecars, d.App) {
 		text += fmt.Sprintf("\n%s makes %v", s.Name, s.MadeDirs)
@@ -78,47 +81,6 @@ func try(t *testing.T, examples map[string]example) {
 			}
 		})
 	}
-}
-
-func TestAJobThatMayBeMeantToRunOnceIsRefused(t *testing.T) {
-	const (
-		once   = "only once"
-		job    = shop + "job: {image: shop, command: [/job], volumes: ['data:/data']"
-		awaits = "web: {image: shop, ports: ['80:8080'], volumes: [/data], depends_on: {job: {condition: service_%s}}}\n" +
-			"job: {image: tools, command: %s}"
-	)
-	try(t, map[string]example{
-		"never restarted":   {services: shop + "job: {image: plain, restart: 'no'}", refusal: "(compose.yaml:3)"},
-		"by default":        {services: job + "}", refusal: once},
-		"until it succeeds": {services: job + ", restart: 'on-failure:3'}", refusal: once},
-		"over the network":  {services: shop + "job: {image: plain, depends_on: [web]}", refusal: once},
-		"an awaited seed":   {services: fmt.Sprintf(awaits, "completed_successfully", "rake db:seed"), refusal: once},
-		"a seed as a flag": {
-			services: fmt.Sprintf(awaits, "completed_successfully", "artisan migrate --seed"), refusal: once,
-		},
-		"a seed in camel case": {
-			services: fmt.Sprintf(awaits, "completed_successfully", "node seedDatabase.js"), refusal: once,
-		},
-		"a seed in a server's folder": {
-			services: shop + "job: {image: plain, restart: 'no', command: sh -c 'server/seed && date'}", refusal: once,
-		},
-		"a plain name there": {
-			services: shop + "job: {image: plain, restart: 'no', command: node server/demo.js}", refusal: once,
-		},
-		"a plain depends_on": {
-			services: fmt.Sprintf(awaits, "started", "setup"), refusal: once, want: "job runs until-done at 0",
-		},
-		"an awaited migration":   {services: fmt.Sprintf(awaits, "completed_successfully", "migrate"), want: "runs once"},
-		"a server that migrates": {services: fmt.Sprintf(awaits, "started", "sh -c 'migrate && puma'"), want: "at 7000"},
-		"under an init":          {services: fmt.Sprintf(awaits, "started", "dumb-init -- puma"), want: "at 7000"},
-		"needed, with no known port": {
-			services: job + "}\nfront: {image: plain, restart: always, depends_on: [job]}", refusal: once,
-		},
-		"always restarted": {services: job + ", deploy: {restart_policy: {condition: any}}}", want: "job runs  at"},
-		"a worker": {
-			services: shop + "job: {image: shop, command: celery worker, depends_on: [web]}", want: "job: It runs at every",
-		},
-	})
 }
 
 func TestAPortThatIsNotPublicStaysSo(t *testing.T) {
@@ -216,43 +178,6 @@ func TestSmallDifferencesAreKeptOrNamed(t *testing.T) {
 	})
 }
 
-func TestAnAwaitedSeedWithAPlainNameIsRefused(t *testing.T) {
-	try(t, map[string]example{"prepare": {refusal: "only once", services: `web:
-  {image: shop, volumes: ['data:/data'], depends_on: {prepare: {condition: service_completed_successfully}}}
-prepare: {image: shop, volumes: ['data:/data'], command: cp /empty.db /data/shop.db}`}})
-}
-
-func TestAnAwaitedJobIsKeptOnlyIfEachOfItsStepsMayBeRepeated(t *testing.T) {
-	const awaits = "web: {image: shop, ports: [80], volumes: [/data], " +
-		"depends_on: {job: {condition: service_completed_successfully}}}\n"
-	examples := map[string]example{}
-	for refusal, jobs := range map[string][]string{
-		"only once": {
-			"image: plain",
-			"image: plain, command: psql -f /demo.sql",
-			"image: plain, command: 'artisan migrate:fresh'",
-			"image: plain, command: sh -c 'manage.py migrate && manage.py demo'",
-			"image: plain, command: sh -c 'echo > /data/shop.db'",
-			"image: plain, command: sh -c 'echo truncate orders | psql'",
-			"image: flyway, command: clean",
-			"image: plain, command: psql -f /migrations/001.sql",
-			"image: plain, command: wait-for-it.sh db:5432 -- node demo.js",
-		},
-		"": {
-			"image: shop-migrations",
-			"image: liquibase, command: update",
-			"image: plain, command: node runMigrations.js",
-			"image: plain, command: chown -R 1000 /data",
-			"image: plain, command: sh -c 'until nc -z db 5432; do sleep 1; done; alembic upgrade head'",
-		},
-	} {
-		for _, job := range jobs {
-			examples[job] = example{services: awaits + "job: {" + job + "}", refusal: refusal}
-		}
-	}
-	try(t, examples)
-}
-
 func TestEveryMountHasItsDirectory(t *testing.T) {
 	const web = "web: {image: shop, ports: ['80:8080'], "
 	try(t, map[string]example{
@@ -267,12 +192,6 @@ func TestEveryMountHasItsDirectory(t *testing.T) {
 			services: shop + "db: {image: postgres, volumes: ['data:/web:ro', /web/own]}", want: "db makes [/web/own]",
 		},
 	})
-}
-
-func TestASeedThatIsNamedLikeAMigrationIsRefused(t *testing.T) {
-	try(t, map[string]example{"prepare": {refusal: "only once", services: `web:
-  {image: shop, volumes: ['data:/data'], depends_on: {prepare: {condition: service_completed_successfully}}}
-prepare: {image: shop, volumes: ['data:/data'], command: /migrate-from-scratch.sh}`}})
 }
 
 func TestAServiceThatIsNotPublishedIsOpenedOnlyByName(t *testing.T) {

@@ -87,7 +87,7 @@ func (c *conversion) listeningPort(s *service) int {
 // assignRole decides when a sidecar starts, and whether it may exit. Listeners has the services by their ports.
 func (c *conversion) assignRole(s *service, listeners map[int]*service) {
 	if c.runsOnce(s) {
-		s.converted.Run = spec.RunOnce
+		c.makeJob(s, spec.RunOnce)
 		c.StartTimeout += jobTime
 		return
 	}
@@ -101,8 +101,9 @@ func (c *conversion) assignRole(s *service, listeners map[int]*service) {
 	}
 	mayHavePort := s.declared == nil && c.used(s) && !s.seemsJob()
 	mayServe := port != 0 || len(s.addresses) > 0 || mayHavePort
-	if !s.alwaysRestarts() && !mayServe {
-		s.converted.Run = spec.RunUntilDone
+	// Without a port to wait for, a job and a server look alike. The latter never exits, and so is not affected.
+	if !s.alwaysRestarts() && port == 0 && len(s.addresses) == 0 {
+		c.makeJob(s, spec.RunUntilDone)
 	}
 	if !slices.Contains(otherPorts, port) { // Those are often for a feature that is turned off.
 		s.converted.Port = port

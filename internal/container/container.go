@@ -356,6 +356,9 @@ func (c *Container) wait() {
 			finished = end.Code == 0 && c.hadItsTurn.Load()
 		}
 		if finished {
+			if err := c.reportSuccess(); err != nil {
+				exit, finished = err, false
+			}
 			break
 		}
 		if !c.retries() || !c.hadItsTurn.Load() || !c.beginRetry(exit) {

@@ -35,6 +35,8 @@ type Role struct {
 	Port int
 	// Job lets it exit with status 0 and leave the others running. With AwaitExit, the next container waits for that.
 	Job, AwaitExit bool
+	// OnSuccess, if set, is called when a job has exited with status 0, unless it was told to stop. An error fails it.
+	OnSuccess func() error
 	// AfterApp starts it, and those that follow it, only after the first call of [Container.Ready].
 	AfterApp bool
 }
@@ -123,6 +125,14 @@ func (c *Container) lost() bool {
 		return false
 	}
 	return !c.role.Job || !c.exitsWithin(context.Background(), endNotice) || !c.succeeded.Load()
+}
+
+// reportSuccess takes a job that has exited with status 0. A worker does so too, when it is stopped.
+func (c *Container) reportSuccess() error {
+	if c.role.OnSuccess == nil || c.fate.ending() {
+		return nil
+	}
+	return c.role.OnSuccess()
 }
 
 // Ending reports whether the containers are being stopped, or the first process of any has begun to exit.

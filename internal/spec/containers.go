@@ -32,6 +32,8 @@ type Sidecar struct {
 	StopSignal string `json:"stop_signal,omitempty"`
 	Settings
 	Run Run `json:"run,omitempty"`
+	// AtDeploy marks a job that never runs again, with the same image and command, once it has succeeded.
+	AtDeploy bool `json:"at_deploy,omitempty"`
 	// AfterApp starts it once the app is healthy. Such sidecars come last in a spec.
 	AfterApp bool `json:"after_app,omitempty"`
 }
@@ -247,10 +249,14 @@ func (s *Spec) readSidecars(v value, directories *int) {
 			"command":     list(&sidecar.Command, anyText),
 			"stop_signal": scalar(&sidecar.StopSignal, parseSignal),
 			"run":         scalar(&sidecar.Run, parseRun),
+			"at_deploy":   scalar(&sidecar.AtDeploy, parseBool),
 			"after_app":   scalar(&sidecar.AfterApp, parseBool),
 		}), "image")
 		if sidecar.Run != RunAlways && sidecar.Port != 0 {
 			given["port"].failf("a sidecar that others connect to must not exit; remove `port` or `run`")
+		}
+		if sidecar.AtDeploy && sidecar.Run == RunAlways {
+			given["at_deploy"].failf("only a job can run at deploys alone; add `run: once`")
 		}
 		if n := len(s.Sidecars); n > 0 && s.Sidecars[n-1].AfterApp && !sidecar.AfterApp {
 			key.failf("sidecars start in the order written, so move %s above those that have after_app", sidecar.Name)

@@ -100,6 +100,16 @@ func (s Spec) Containers() []Sidecar {
 	return append([]Sidecar{app}, s.Sidecars...)
 }
 
+// DeployJobs names the sidecars that have `at_deploy`.
+func (s Spec) DeployJobs() (names []string) {
+	for _, c := range s.Sidecars {
+		if c.AtDeploy {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
 // Mounted returns the paths at which a container sees state, be it its own or shared.
 func (c Sidecar) Mounted() []string {
 	paths := slices.Clone(c.State)

@@ -22,6 +22,8 @@ var (
 	KeptAlarms = Feature{since: 4}
 	// Layers lets a volume hold what each container writes outside `state`, with an overlay's whiteouts.
 	Layers = Feature{since: 5}
+	// DeployJobs is a sidecar's `at_deploy`, and the volume's record of such jobs.
+	DeployJobs = Feature{since: 5}
 	// SecretRefs is the spec's `secrets`, with which it may refer to them.
 	SecretRefs = Feature{since: 5}
 	// LogStamps puts the primary's time in each entry that ends a cut.

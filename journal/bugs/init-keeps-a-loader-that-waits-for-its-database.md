@@ -12,7 +12,7 @@ After a deploy, an order and a power cut at the primary, the acknowledged order 
 **Cause.** There are three, one for each form. `seemsRepeatable` (internal/compose/jobs.go) passes a whole step for the word `wait`, though the script runs the rest of its line.
 `seemsWorker` (jobs.go) finds `server` in another service's name, and that outranks `restart: "no"`. `findAddresses` (internal/compose/services.go) knows no `-h db` or `--host db`, so the job seems to call nobody.
 
-**Fix.** All three let a word, or the lack of one, vouch for a job. Now [only what it runs can](../../docs/compose.md#one-off-jobs). The image's entrypoint and command are joined with the file's, and split into steps. Known launchers such as `bundle exec` are taken off each, and the rest must match a listed command whole. The name of a service can only count against it.
+**Fix.** All three let a word, or the lack of one, vouch for a job. Now only what it runs can. The image's entrypoint and command are joined with the file's, and split into steps. Known launchers such as `bundle exec` are taken off each, and the rest must match a listed command whole. The name of a service can only count against it.
 
 **The trade-off.** No rule can both refuse every loader and convert every harmless file that 60fc4d91 converted: `command: /prepare` is the same text whichever the program is. These were the choices.
 
@@ -27,3 +27,5 @@ After a deploy, an order and a power cut at the primary, the acknowledged order 
 Two guesses remain, because files that need them are common: a script whose whole name is `migrate` or `worker`, and an image that nothing in the file links to the others.
 
 **Tests.** `TestNoWordVouchesForAJob`, `TestAJobThatRunsOnlyKnownCommandsIsKept`, `TestASeedThatIsNamedLikeAMigrationIsRefused`, `TestAJobIsNotTakenForAServerBecauseItsImageIsUnread`. `TestALoaderThatOnlyItsCodeGivesAwayIsRefused` and `TestAHarmlessJobOfAProjectsOwnIsKept` are expected to fail.
+
+[A record in the state](../deploy-jobs.md) has since replaced those refusals and their tests.

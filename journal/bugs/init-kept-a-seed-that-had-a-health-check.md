@@ -11,3 +11,5 @@
 **Cost.** A worker with a name such as `password-reset` needs `restart: always`.
 
 **Test.** `TestNothingVouchesForAJobThatIsNamedLikeASeed`.
+
+[A record in the state](../deploy-jobs.md) has since replaced those refusals and their tests.

@@ -209,7 +209,7 @@ func (m *Moment) Fill(
 	if m.Listing, err = m.Directory(s.Head, m.Record, m.asked); err != nil {
 		return nil, err
 	}
-	return history, ledger.Rebase(s.Head, append(m.Files, kept.Name())...)
+	return history, ledger.Rebase(s.Head, append(m.Files, kept.Name(), systemfile.DeployJobs.Name())...)
 }
 
 // Meter returns a function that counts bytes as the progress of a phase.

@@ -21,6 +21,7 @@ package image
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +43,8 @@ var (
 // Image is an unpacked image and the settings that it asks to be run with.
 // Neither it nor the files under Root may be changed.
 type Image struct {
+	// Digest is this image's own, whatever it was packed with.
+	Digest     string
 	Root       string
 	Entrypoint []string
 	Cmd        []string
@@ -85,6 +88,7 @@ func describe(root string, rawConfig []byte) (*Image, error) {
 		return nil, invalid("%w", err)
 	}
 	return &Image{
+		Digest:     fmt.Sprintf("sha256:%x", sha256.Sum256(rawConfig)),
 		Root:       root,
 		Entrypoint: config.Config.Entrypoint,
 		Cmd:        config.Config.Cmd,

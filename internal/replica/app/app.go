@@ -47,6 +47,8 @@ type Launcher struct {
 	Tenant id.Tenant
 	// Secrets are given to the containers as [spec.Spec.WithSecrets] says, and masked in the output.
 	Secrets map[string]string
+	// DeployJobs says which sidecars with `at_deploy` run. Without it none does.
+	DeployJobs DeployJobs
 	// Spool buffers the app's answers.
 	Spool *exchange.Spool
 	// Output gets the app's stdout and stderr, a line in each write. A sidecar's lines begin with its name in brackets.

@@ -3,6 +3,7 @@ package app
 import (
 	"io"
 	"path"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -11,7 +12,14 @@ import (
 // containers describes the app's container and its sidecars, and returns what their output goes through.
 func (l Launcher) containers(stateDir string) (app container.Config, outputs []*lineWriter, err error) {
 	secrets := newMasker(l.Secrets)
+	due, err := l.dueJobs()
+	if err != nil {
+		return app, nil, err
+	}
 	for _, c := range l.Spec.Containers() {
+		if c.AtDeploy && !slices.Contains(due, c.Name) {
+			continue
+		}
 		config, err := l.describe(c)
 		if err != nil {
 			return app, nil, err
@@ -25,9 +33,13 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 			app = config
 			continue
 		}
-		app.Sidecars = append(app.Sidecars, container.Sidecar{Config: config, Role: container.Role{
+		role := container.Role{
 			Port: c.Port, Job: c.Run != spec.RunAlways, AwaitExit: c.Run == spec.RunOnce, AfterApp: c.AfterApp,
-		}})
+		}
+		if c.AtDeploy {
+			role.OnSuccess = func() error { return l.DeployJobs.Finish(c.Name) }
+		}
+		app.Sidecars = append(app.Sidecars, container.Sidecar{Config: config, Role: role})
 	}
 	limits := l.Spec.Resources
 	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, (l.Primary || l.Reader) && l.Spec.Outbound

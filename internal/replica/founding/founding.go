@@ -26,6 +26,8 @@ type Material struct {
 	Staged *Staged
 	// State, if set, is a tar archive of its files.
 	State io.Reader
+	// SkippedJobs names the sidecars with `at_deploy` that count as having run on that state.
+	SkippedJobs []string
 	// Restored says that State goes on with the ledger of a snapshot.
 	Restored bool
 	// LedgerBytes, if set, is the most that the service's limits.ledger can have been. Its present
@@ -75,7 +77,7 @@ func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budget
 	const slackBytes = 256 << 10 // a ledger is a little over its budget when it is full
 	err := tarball.ImportSystem(ctx, head, tar, 2*min(budgetBytes, math.MaxInt64/4)+slackBytes)
 	if err == nil {
-		err = errors.Join(systemfile.RemoveAll(head), ledger.Rebase(head))
+		err = errors.Join(systemfile.RemoveAll(head), ledger.Rebase(head, systemfile.DeployJobs.Name()))
 	}
 	if err != nil {
 		return fmt.Errorf("restore the request IDs, which must fit the disk, and any tenant's terms: %w", err)

@@ -82,6 +82,9 @@ func (l *Leader) watchedLaunch(
 	onOwnData := l.hasData() && !l.cfg.Sandbox.Creating()
 	// The mount's figures show a start only until requests have added to them.
 	noteStart := sync.OnceFunc(func() { l.noteStart(code, mount.Stats(), onOwnData) })
+	if launcher.MayRunDeployJobs() { // What those open says nothing of the release's later starts.
+		noteStart = func() {}
+	}
 	return func() (primary.App, error) {
 		defer l.cfg.TakeServiceTurn(l.ctx)()
 		leave := sync.OnceFunc(l.cfg.TakeTurn(l.ctx))

@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/deployjobs"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/founding"
@@ -75,6 +76,9 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, with founding.Mater
 	contents := layout.Contents{Spec: *m.Spec(), Image: img, Stream: with.State, Restored: with.Restored}
 	if err := layout.Populate(ctx, head, contents); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)
+	}
+	if err := deployjobs.In(head, *m.Spec(), img).Finish(with.SkippedJobs...); err != nil {
+		return err
 	}
 	if with.Restored {
 		if err := founding.RestoreLedger(ctx, head, with.State, cmp.Or(with.LedgerBytes, math.MaxInt64)); err != nil {

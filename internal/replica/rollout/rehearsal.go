@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/deployjobs"
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
@@ -100,6 +101,7 @@ func (r *Rollout) runPrivately(
 	launcher.Output = io.MultiWriter(launcher.Output, output.From(sandbox.Rehearsal))
 	view := r.cfg.Store.Volume.View()
 	defer view.Close()
+	launcher.DeployJobs = deployjobs.In(view, code.Spec, launcher.Image)
 	view.SetQuota(code.Spec.Resources.DiskBytes)
 	if err := layout.Grow(r.ctx, view, r.history().Current().Spec, code.Spec, launcher.Image); err != nil {
 		return err, nil

@@ -23,7 +23,8 @@ type waitingApp struct {
 
 // suits reports whether the container is alive, and is the one that launcher would make.
 func (w waitingApp) suits(launcher app.Launcher) bool {
-	return w.App != nil && w.Err() == nil && w.release == launcher.Release && w.untried == launcher.Untried
+	return w.App != nil && w.Err() == nil && w.release == launcher.Release && w.untried == launcher.Untried &&
+		!launcher.MayRunDeployJobs()
 }
 
 func (w waitingApp) run() error {

@@ -80,6 +80,7 @@ func (s *Store) prepareReader(ctx context.Context) (id.Release, error) {
 	if err != nil {
 		return 0, err
 	}
+	launcher.DeployJobs = readerJobs{s.Volume, launcher}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.Releases().Current.Number == launcher.Release {

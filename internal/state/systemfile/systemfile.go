@@ -11,7 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// File is a name under [volume.SystemInode]. A restore of a backup drops each.
+// File is a name under [volume.SystemInode]. A restore of a backup drops each but [DeployJobs].
 type File struct{ name string }
 
 // All are declared here, so that [RemoveAll] can miss none. A restore refuses a file that it does not know.
@@ -21,6 +21,9 @@ var (
 	Alarm     = declare("alarm")
 	Leftovers = declare("leftovers")
 
+	// DeployJobs says what has been done to the app's data, and so goes wherever that does.
+	DeployJobs = declare("deploy-jobs")
+
 	all []File
 )
 
@@ -29,10 +32,10 @@ func declare(name string) File {
 	return File{name}
 }
 
-// RemoveAll takes every File out of a view, except those that are kept.
+// RemoveAll takes every File out of a view, except [DeployJobs] and those that are kept.
 func RemoveAll(view *volume.View, kept ...File) (err error) {
 	for _, f := range all {
-		if err = errors.Join(err, unlink(view, f.draft())); !slices.Contains(kept, f) {
+		if err = errors.Join(err, unlink(view, f.draft())); f != DeployJobs && !slices.Contains(kept, f) {
 			err = errors.Join(err, unlink(view, f.name))
 		}
 	}
