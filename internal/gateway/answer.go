@@ -22,6 +22,7 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	set := fieldSetter(h, 5)
 	set(headerTiming, formatTiming(a.Timing, took))
 	copyAppHeader(h, a.Header)
+	v.confineCookies(h)
 	if a.Status != http.StatusSwitchingProtocols {
 		dismiss(h, v.r, v.draining)
 	}

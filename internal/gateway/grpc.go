@@ -168,6 +168,7 @@ func (v *clientRequest) relayCall(response *http.Response) {
 	answer := &exchange.Answer{Status: response.StatusCode, Header: response.Header}
 	h, control := v.w.Header(), http.NewResponseController(v.w)
 	copyAppHeader(h, response.Header)
+	v.confineCookies(h)
 	dismiss(h, v.r, v.draining)
 	connectionOf(v.r).calls.relieve(h)
 	v.session.markStream()

@@ -808,3 +808,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An app's timer hid a read that writes from `check`](a-timer-hid-a-read-that-writes.md)
 - [In mid-upgrade, a reboot of all voters needed even one whose disk was full](a-reboot-in-mid-upgrade-needs-a-full-voter.md)
 - [`init --compose` wrote passwords into the spec](init-wrote-passwords-into-the-spec.md)
+- [Tenants set each other's cookies](tenants-set-each-others-cookies.md)
