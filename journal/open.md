@@ -48,7 +48,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - Sites that all reboot while they are cut off from the primary take no queued writes until they reach it, since [none knows its stamp's age](stamps.md).
   A `Location` that named the accepting node cured only part of that, and differed for a retry.
-- A recovery that loses only the last milestone expires every waiting write: `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp`. To try: [let a stamp name an earlier milestone too](assumptions.md).
 
 ### Requests
 
@@ -63,7 +62,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Disks
 
-- While a node keeps [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md), every `Location` that no node knows answers 503, for any service. Only that node's log and its drain say why. A deleted service's writes stay in it, [even those that can be read](assumptions.md).
+- [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md) keeps a deleted service's writes while a neighbour may need it: `TestADeletionErasesQueuedWritesFromADamagedLogThatANeighbourShares`. To try: a key for each service.
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk [returns only if its own log or a replaced copy has the room](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** It cannot catch up with a state that has shrunk.

@@ -74,9 +74,14 @@ We built a cure for `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp` that cha
 and delivers with that if the ledger refuses the first. The test passed in 13 of 20 runs, and we did not trace the others. It failed in one run in which the holders restarted,
 as they do in a restore of all members. So it was not kept. A full cure must store and send both stamps.
 
+That is now built (`queue/earlier.go`). One earlier stamp would outlive only a step back of one milestone, so the ledger gives out up to ten, 1, 2, 4, 8, 16, 24 and more milestones back. A write stores them in its content,
+which holders copy unread. If the ledger refuses its stamp, the holder tries each in turn, so neither the request's format nor the ledger's rule has changed.
+It costs up to about 200 bytes for each queued write, and ten more refusals for one that has really expired. It begins with cluster version 5.
+A gateway whose clocks were stopped can still take a write with a stamp that only seems fresh; nothing on that machine shows it.
+
 ## What it costs
 
-- After a restore of all members, or a recovery that loses the last milestone, waiting writes expire if the ledger has ever
+- After a restore of all members, or a recovery, that goes back beyond all of a write's stamps, waiting writes expire if the ledger has ever
   forgotten a key. Clocks used to save most of them. They are listed, and the owner can run them.
 - A write that the previous release accepted after more than eight hours without the catalog has an old date. A new holder
   lists it as expired, where an old one would have asked the clocks.

@@ -43,6 +43,19 @@ func JoinStamp(date time.Duration, longName uint64) Stamp {
 type Reading struct {
 	Stamp
 	Lag time.Duration
+	// Earlier are some of the milestones before the stamp, latest first. Each is a true stamp for the same write, and
+	// a ledger that has gone back may have one of them, though it has lost the latest.
+	Earlier []Stamp
+}
+
+// ThinnedBefore returns the [Reading.Earlier] of the last of some milestones. They are an eighth of a write's
+// lifetime apart, so wherever a ledger goes back to, one of those returned is less than a lifetime old there.
+func ThinnedBefore(milestones []Stamp) (earlier []Stamp) {
+	const widestGap = 8
+	for back := 1; back < len(milestones); back += min(back, widestGap) {
+		earlier = append(earlier, milestones[len(milestones)-1-back])
+	}
+	return earlier
 }
 
 // minStampLife keeps a service with very short keys from having every node ask for a stamp all the time.

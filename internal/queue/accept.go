@@ -67,7 +67,7 @@ func (q *Queue) Accept(svc Service, req *exchange.Request, stamp exchange.Stamp)
 }
 
 func (q *Queue) newRecord(svc Service, req *exchange.Request, stamp exchange.Stamp) (r record, err error) {
-	c := content{Request: *req}
+	c := content{Request: *req, earlier: q.stamps.before(svc.ID, stamp)}
 	sum, err := exchange.BindingOf(svc.Spec).Fingerprint(req, svc.Spec)
 	if err == nil {
 		c.body, err = req.Body.Bytes()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
@@ -44,11 +43,13 @@ func (q *Queue) dropDoubtful(logs *wal.WAL) error {
 // readSetAside takes back the requests of logs that were set aside, as far as they can be read. It
 // tries ever less often, since a sector may be bad for good. Only maintainLog calls it.
 func (q *Queue) readSetAside() {
-	dirs, err := wal.SetAside(q.cfg.FS, q.cfg.Dir)
+	q.asideMu.Lock()
+	defer q.asideMu.Unlock()
+	dirs, err := q.noteAside()
 	if err != nil {
 		return
 	}
-	if q.hasAside.Store(len(dirs) > 0); len(dirs) == 0 {
+	if len(dirs) == 0 {
 		q.asideTicks, q.asideDue = 0, 0
 	}
 	if q.asideTicks++; q.asideTicks < q.asideDue {
@@ -83,7 +84,8 @@ func (q *Queue) takeBack(dir string) error {
 		}
 	}
 	for _, name := range old.Names() {
-		if service, notOne := id.ParseService(name); notOne == nil {
+		service, notOne := id.ParseService(name)
+		if notOne == nil && q.asideLogs()[dir].mayHold(service) { // Otherwise it has been purged.
 			err = errors.Join(err, q.takeBackBacklog(old, service))
 		}
 	}
@@ -92,11 +94,7 @@ func (q *Queue) takeBack(dir string) error {
 	} else if unread == 0 {
 		return wal.Discard(q.cfg.FS, dir)
 	}
-	taken, err := q.cfg.FS.Create(filepath.Join(dir, fmt.Sprintf(takenPattern, unread)))
-	if err != nil {
-		return err
-	}
-	return errors.Join(stillUnread, taken.Close(), q.cfg.FS.SyncDir(dir))
+	return errors.Join(stillUnread, createEmpty(q.cfg.FS, dir, fmt.Sprintf(takenPattern, unread)))
 }
 
 func (q *Queue) takeBackBacklog(old *wal.WAL, service id.Service) error {

@@ -297,7 +297,8 @@ func (c *cluster) reading() exchange.Reading {
 		c.milestones = append(c.milestones, exchange.JoinStamp(next.Split()))
 	}
 	last := c.milestones[len(c.milestones)-1]
-	return exchange.Reading{Stamp: last, Lag: age - last.Age}
+	kept := c.milestones[max(len(c.milestones)-63, 0):] // as in the ledger
+	return exchange.Reading{Stamp: last, Lag: age - last.Age, Earlier: exchange.ThinnedBefore(kept)}
 }
 
 // goBackTo takes the ledger back to an earlier age. It needs c.mu.

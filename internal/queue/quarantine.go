@@ -51,6 +51,13 @@ type Leftover struct {
 // Leftovers returns what only [Queue.Purge] is sure to erase.
 func (q *Queue) Leftovers() (map[id.Service]Leftover, error) {
 	left := map[id.Service]Leftover{}
+	for _, r := range q.asideLogs() {
+		for _, service := range r.services {
+			if r.isWhole && q.cfg.Service(service.Name).isGone(service) {
+				left[service] = Leftover{Deleted: true}
+			}
+		}
+	}
 	for _, b := range q.all() {
 		svc := q.cfg.Service(b.service.Name)
 		if d, deleted := b.depth(), svc.ShowsDeleted(b.service); d.Bytes > 0 && (deleted || b.isQuarantined(svc)) {
@@ -62,6 +69,14 @@ func (q *Queue) Leftovers() (map[id.Service]Leftover, error) {
 
 // Purge erases the writes of an incarnation, durably, if they are among the [Queue.Leftovers].
 func (q *Queue) Purge(service id.Service) error {
+	var aside error
+	if q.cfg.Service(service.Name).isGone(service) { // This comes first, or its writes could be taken back from there.
+		aside = q.purgeAside(service)
+	}
+	return errors.Join(aside, q.purgeBacklog(service))
+}
+
+func (q *Queue) purgeBacklog(service id.Service) error {
 	b, svc := q.find(service), q.cfg.Service(service.Name)
 	switch {
 	case b == nil:

@@ -158,8 +158,12 @@ type Queue struct {
 	asideTicks, asideDue int
 	// savedStamps is what the file of stamps has.
 	savedStamps []byte
-	// hasAside is set while there is such a log, which may have requests that the node does not know of.
-	hasAside atomic.Bool
+	// aside has those logs, which may have requests that the node does not know of. asideMu is held to change one.
+	aside   atomic.Pointer[asideLogs]
+	asideMu sync.Mutex
+	// manifestIsWhole is set once the open log's manifest says so. It must not while manifestLacksSome.
+	manifestIsWhole   atomic.Bool
+	manifestLacksSome atomic.Bool
 
 	mu       sync.Mutex
 	opener   wal.Opener
@@ -254,6 +258,7 @@ func (q *Queue) maintainLog() {
 		}
 		q.measureDisk()
 		q.forgetIdle()
+		q.completeManifest()
 		q.readSetAside()
 	}
 }
@@ -299,8 +304,7 @@ func (q *Queue) open() error {
 	if err != nil {
 		return fmt.Errorf("open the log of queued writes: %w", err)
 	}
-	aside, err := wal.SetAside(q.cfg.FS, q.cfg.Dir)
-	q.hasAside.Store(len(aside) > 0 || err != nil)
+	_, _ = q.noteAside() // which allows for a failure
 	q.wal = log
 	q.measureDisk()
 	for _, name := range log.Names() {
@@ -311,6 +315,11 @@ func (q *Queue) open() error {
 				return fmt.Errorf("read the log of queued writes: %w", err)
 			}
 		}
+	}
+	err = q.renewManifest()
+	if err != nil {
+		q.closeLogLocked()
+		return fmt.Errorf("list the services in the log of queued writes: %w", err)
 	}
 	q.cleared.keepIn(log, &q.cfg)
 	return nil
@@ -355,20 +364,39 @@ func (q *Queue) reserve(owner fair.Holder, bytes int64) (giveBack func(), err er
 
 // ensure returns a service's backlog, which it begins if there is none.
 func (q *Queue) ensure(service id.Service) (*backlog, error) {
+	b, log, err := q.findOrOpen(service)
+	if b != nil || err != nil {
+		return b, err
+	}
+	err = createEmpty(q.cfg.FS, q.cfg.Dir, manifestFile(service))
+	if err != nil {
+		return nil, err
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.backlogs == nil && q.ctx.Err() == nil {
-		if err := q.open(); err != nil {
-			return nil, err
-		}
-	}
-	if q.wal == nil {
+	if q.wal != log { // The directory may be another by now.
 		return nil, errNoLog
 	}
 	if q.backlogs[service] == nil {
 		q.backlogs[service] = loadBacklog(q, q.wal, service)
 	}
 	return q.backlogs[service], nil
+}
+
+// findOrOpen returns a service's backlog if it has one, and the log, which it makes if there is none.
+func (q *Queue) findOrOpen(service id.Service) (*backlog, *wal.WAL, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.backlogs == nil && q.ctx.Err() == nil {
+		err := q.open()
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	if q.wal == nil {
+		return nil, nil, errNoLog
+	}
+	return q.backlogs[service], q.wal, nil
 }
 
 // known returns an error while the node may hold requests that it has not read. It must not say then that it has none.

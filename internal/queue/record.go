@@ -142,6 +142,8 @@ func codeNodes(c wire.Codec, nodes *[]id.Node) {
 type content struct {
 	exchange.Request
 	body []byte
+	// earlier are the milestones to try if the ledger refuses the write's stamp.
+	earlier []exchange.Stamp
 }
 
 func (r *content) code(c wire.Codec) {
@@ -151,6 +153,8 @@ func (r *content) code(c wire.Codec) {
 	wire.Text(c, &r.Host)
 	exchange.CodeHeader(c, &r.Header)
 	c.Bytes(&r.body)
+	c.TaggedRecord(1, len(r.earlier) > 0, func(c wire.Codec) { codeStamps(c, &r.earlier) })
+	c.EndTagged()
 }
 
 type coder interface{ code(wire.Codec) }

@@ -42,6 +42,13 @@ func (f *stampFile) code(c wire.Codec) {
 		wire.Number(c, &s.release)
 		wire.Signed(c, &s.since)
 	})
+	hasEarlier := slices.ContainsFunc(f.stamps, func(s savedStamp) bool { return len(s.earlier) > 0 })
+	c.TaggedRecord(1, hasEarlier, func(c wire.Codec) {
+		for i := range f.stamps {
+			codeStamps(c, &f.stamps[i].earlier)
+		}
+	})
+	c.EndTagged()
 }
 
 // inheritStamps takes a file that it cannot read for an empty one.

@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // A gateway accepts a write only with a stamp that is fresh enough for the write to wait out its lifetime. It cannot
@@ -41,6 +42,8 @@ type heldStamp struct {
 	release id.Release
 	// since is the earliest time, on this node's clock, at which the ledger can have had the stamp's age.
 	since time.Duration
+	// earlier is as in an [exchange.Reading].
+	earlier []exchange.Stamp
 }
 
 func (h *heldStamp) isFresh(svc Service, now time.Duration) bool {
@@ -60,6 +63,8 @@ type stampReply struct {
 	// FromLedger is set by the service's leader. Any other node passes on a stamp that it holds, with its Release.
 	FromLedger bool       `json:"from_ledger,omitempty"`
 	Release    id.Release `json:"release,omitempty"`
+	// Earlier is as in an [exchange.Reading].
+	Earlier []exchange.Stamp `json:"earlier,omitempty"`
 }
 
 // stampKeeper is what a node knows of one incarnation's stamps.
@@ -263,7 +268,8 @@ func (q *Queue) askOne(ctx context.Context, node id.Node, svc Service) (_ *heldS
 		reply.Release = svc.Release
 	}
 	stamp := exchange.Stamp{Age: reply.Age, Name: reply.Name}
-	return &heldStamp{exchange.JoinStamp(stamp.Split()), reply.Release, asked - reply.Lag}, reply.FromLedger
+	held := &heldStamp{exchange.JoinStamp(stamp.Split()), reply.Release, asked - reply.Lag, reply.Earlier}
+	return held, reply.FromLedger
 }
 
 // nearest returns up to count other nodes that answer.
@@ -280,12 +286,16 @@ func (q *Queue) tellStamp(ctx context.Context, _ id.Node, m *message) (string, e
 	defer cancel()
 	reading, err := q.cfg.ReadStamp(ctx, m.service)
 	reply := stampReply{Age: reading.Age, Name: reading.Name, Lag: reading.Lag, FromLedger: true}
+	if q.cfg.Gate.Allows(version.EarlierStamps) { // All that is stored and sent of them comes from here.
+		reply.Earlier = reading.Earlier
+	}
 	if err != nil {
 		held := q.stamps.heldOf(m.service)
 		if held == nil {
 			return "", errNoStamp
 		}
 		reply = stampReply{Age: held.Age, Name: held.Name, Lag: q.cfg.Clock() - held.since, Release: held.release}
+		reply.Earlier = held.earlier
 	}
 	text, err := json.Marshal(reply)
 	return string(text), err

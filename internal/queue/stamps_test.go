@@ -136,16 +136,31 @@ func TestSitesThatAreLongCutOffTakeAndDeliverAFreshWrite(t *testing.T) {
 	}
 }
 
-// The recovery loses only the last milestone, and the write has waited for no time at all.
+// The write has waited for no time at all, and its holders restart, as they do in a restore of all members.
 func TestAFreshWriteOutlivesARecoveryThatLosesItsStamp(t *testing.T) {
-	if testkit.KnownBug(t, "ran 0 times, want 1") {
-		return
+	for _, lost := range []time.Duration{time.Second, 20 * time.Second, 3 * time.Minute} {
+		inCluster(t, "ab", shortKeys, func(c *cluster) {
+			time.Sleep(10 * time.Minute)
+			stamp := c.machines["a"].queue.stamps.heldOf(c.service.ID)
+			c.expect(202, "a", "one", "x")
+			c.restartMachines("a", "b")
+			c.recoverTo(stamp.Age - lost)
+			c.heal()
+			c.expectRuns("one", 1)
+		})
 	}
+}
+
+// It has run, and the ledger has forgotten its key, when a holder that was off delivers it with each of its stamps.
+func TestEarlierStampsRunNoWriteTwice(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		time.Sleep(10 * time.Minute)
-		stamp := c.machines["a"].queue.stamps.heldOf(c.service.ID)
 		c.expect(202, "a", "one", "x")
-		c.recoverTo(stamp.Age - time.Second)
+		c.crash("b")
+		c.heal()
+		time.Sleep(10 * time.Minute)
+		c.recoverTo(15 * time.Minute)
+		c.start("b")
 		c.heal()
 		c.expectRuns("one", 1)
 	})
@@ -277,10 +292,11 @@ func TestAQueuedWriteDoesNotRunAgainAfterItsHoldersClocksWereStopped(t *testing.
 	}
 }
 
-// No holder or ledger can tell this write from that of [TestAChoiceOfHistoryRunsNoWriteTwice], so its owner decides.
+// The recovery loses all of its stamps. No holder or ledger can then tell this write from that of
+// [TestAChoiceOfHistoryRunsNoWriteTwice], so its owner decides.
 func TestAWriteWhoseStampARecoveryHasLostIsListedAndCanBeRun(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
-		time.Sleep(10 * time.Minute)
+		time.Sleep(30 * time.Minute)
 		c.expect(202, "a", "one", "x")
 		c.recoverTo(5 * time.Minute)
 		c.heal()

@@ -18,6 +18,8 @@ var (
 	ArchiveRecords = Feature{since: 4}
 	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
 	ClaimsInMemos = Feature{since: 5}
+	// EarlierStamps lets a queued write carry some of the milestones before its stamp.
+	EarlierStamps = Feature{since: 5}
 	// KeptAlarms lets a primary commit what it has seen its app write outside `state`.
 	KeptAlarms = Feature{since: 4}
 	// Layers lets a volume hold what each container writes outside `state`, with an overlay's whiteouts.
@@ -30,4 +32,6 @@ var (
 	LogStamps = Feature{since: 4}
 	// UnarchivedInstances lets a tombstone say that the archive may lack the last writes of the service's instances.
 	UnarchivedInstances = Feature{since: 5}
+	// QueueManifests lets a log of queued writes say that its list of services is whole.
+	QueueManifests = Feature{since: 5}
 )

@@ -35,3 +35,10 @@ Plain tests show what Driftwell does then: `TestADeletionLeavesQueuedWritesOnlyI
 |---|---|
 | Doubt only the services that the mirror listed once the log was set aside (`TestALogThatWasSetAsideCastsNoDoubtOnALaterService`) | With a mirror that lacked the service, the search was called complete, and the write then ran. That turns a 503 into a wrong answer. The list would also begin anew at each restart. |
 | At a purge, overwrite the service's readable records with zeros (`TestADeletionErasesQueuedWritesBesideASectorThatStillFails`) | A neighbour's record that shared the last frame was lost, since that frame then looks torn. To spare that frame was not built, and would still write to a failing disk beside a write's only copy. |
+
+**A manifest.** The first attempt guessed from the mirror whose the log might be. The log's directory now says so, with an empty file for each service that is synced before its first record (`queue/manifest.go`).
+A damaged log casts doubt only on those, and goes once they are all purged, bad sector included. Both tests above now pass. A log that 0.4.0 wrote last has no whole manifest, and is treated as before (`TestALogWithoutAWholeManifestCastsDoubtOnEveryService`).
+It costs one sync of a directory when a node first holds a service's write after a start.
+
+While a neighbour lives, the log stays, and `purge` says so (`TestADeletionErasesQueuedWritesFromADamagedLogThatANeighbourShares`, an expected failure). The second attempt above was for that case.
+A key for each service would end it, and was not built: one bad sector in the file of keys would then lose every write at the node, so that file needs copies of its own.
