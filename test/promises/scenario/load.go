@@ -13,6 +13,7 @@ import (
 )
 
 var (
+	refusesMostSoon = Promise{"most of all an overload's refusals come within two seconds", 57}
 	refusesPromptly = Promise{"once an overload is established, 99% of its refusals come within two seconds", 57}
 	servesItsShare  = Promise{"an overloaded service serves half of what its app can", 57}
 	followsDemand   = Promise{"the primary follows demand that stays in one place", 250}
@@ -28,6 +29,19 @@ func loadScenarios() []Scenario {
 		{Name: "swing", About: "all demand crosses an ocean every five seconds, and an operator asks for too many copies", Nodes: 6, Service: auto, Play: swing},
 		{Name: "swing-slow", About: "two services' demand crosses it every two minutes, in turn, and a primary fails",
 			Nodes: 6, Service: auto, Play: slowSwing},
+	}
+}
+
+// refusals counts those for an overload.
+type refusals struct{ total, prompt int }
+
+func (r *refusals) count(a *record.Attempt) {
+	if a.Code != "overloaded" {
+		return
+	}
+	r.total++
+	if a.End-a.Start < 2*time.Second {
+		r.prompt++
 	}
 }
 
@@ -48,21 +62,24 @@ func overload(s *Stage) {
 		s.Wait(5 * ms)
 	}
 	wg.Wait()
-	var refused, prompt, served int
+	var all, established refusals
+	served := 0
 	began, ended := attempts[0].Start, attempts[len(attempts)-1].Start
 	for _, a := range attempts {
 		if a.Saved() && a.End < ended {
 			served++
 		}
-		if a.Code == "overloaded" && a.Start > began+5*time.Second {
-			if refused++; a.End-a.Start < 2*time.Second {
-				prompt++
-			}
+		all.count(a)
+		if a.Start > began+5*time.Second {
+			established.count(a)
 		}
 	}
-	s.Claim(refusesPromptly, 100*prompt > 99*refused, "%d of %d did", prompt, refused)
+	s.Claim(refusesMostSoon, all.prompt > all.total/2, "%d of %d did", all.prompt, all.total)
+	s.Claim(refusesPromptly, 100*established.prompt > 99*established.total,
+		"%d of %d did", established.prompt, established.total)
 	capacity := int((ended - began) / (20 * ms))
-	s.Logf("%d of %d refusals were prompt, and %d writes of a possible %d were served", prompt, refused, served, capacity)
+	s.Logf("%d of %d refusals were prompt, and %d writes of a possible %d were served",
+		all.prompt, all.total, served, capacity)
 	s.Claim(servesItsShare, served > capacity/2, "it served %d of %d", served, capacity)
 	s.Await(outlivesFlood, failoverBound, func() error { return s.Probe() })
 }
