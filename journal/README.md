@@ -58,6 +58,7 @@ The reviewers and testers that these pages mention were language models that had
 |---|---|
 | [The gateway](gateway.md) | How is a new primary found without a storm? |
 | [Overload](overload.md) | How many requests enter the app, and which are refused? |
+| [Hiding work](hiding-work.md) | For how long are readers kept from work that may never end? |
 | [The four parts of a primary](primary-parts.md) | Which part admits, commits, shows and drains, and under which lock? |
 | [At most once](at-most-once.md) | How do request IDs commit with their effects? |
 | [Queued writes](queued-writes.md) | How can a site that is cut off take a write, with no consensus and no wall clock? |

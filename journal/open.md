@@ -247,7 +247,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
 - **One client's long write delays a move,** by up to twice `limits.request_timeout` for each try, and can have all other writes held for one.
-- **A `GET` write that sends events for over five minutes no longer keeps cuts from snapshots** (`TestNoReaderIsShownHalfOfAGetThatSendsEventsForLongerThanAnyWrite`). If it did, one `EventSource` on a write route would leave backups no quiet cut.
   Under `readers: live` a file lock hides it. Next: watch locks under `snapshot` too, which would also hide a locked job there. That first needs a way to tell a job's lock from a lasting one that a store takes late.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile

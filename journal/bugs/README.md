@@ -737,7 +737,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)
 - [A refused release passed when its deploy was repeated](a-refused-release-passed-when-repeated.md)
 - [A power cut skips a job's time (open)](a-power-cut-skips-a-jobs-time.md)
-- [A job's lock passes for a lifelong one, if it is held as the app becomes healthy (open)](a-jobs-lock-passes-for-a-lifelong-one.md)
+- [A job's lock passes for a lifelong one, if it is held as the app becomes healthy](a-jobs-lock-passes-for-a-lifelong-one.md)
 - [A rollback to an old default exited 0 and changed nothing](a-rollback-to-an-old-default-changed-nothing.md)
 - [A restore after half a delete left instances stopped](a-restore-after-half-a-delete-left-instances-stopped.md)
 - [A looping script held off sleep for an hour](a-looping-script-held-off-sleep.md)

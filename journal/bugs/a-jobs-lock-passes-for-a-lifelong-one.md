@@ -1,4 +1,4 @@
-# A job's lock passes for a lifelong one, if it is held as the app becomes healthy (open)
+# A job's lock passes for a lifelong one, if it is held as the app becomes healthy
 
 **How it showed.** Snapshots stood in for live readers, and were given a cut from the middle of that job.
 
@@ -9,4 +9,6 @@
 **Tried.** Counting no lock as lifelong. The test below passed, but a store like that then had no quiet cut for its readers,
 and `TestSnapshotsStandInOnlyUnderALockThatIsKeptForLife` failed. Going by a lock's age was the earlier bug.
 
-**Test.** `TestNoReaderIsShownHalfOfAJobThatHasHeldItsLockSinceTheStart`, an expected failure.
+**Fix.** That attempt, [at that price](../hiding-work.md).
+
+**Test.** `TestNoReaderIsShownHalfOfAJobThatHasHeldItsLockSinceTheStart`.

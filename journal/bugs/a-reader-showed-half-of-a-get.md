@@ -18,3 +18,5 @@ No fix is known for reads at the primary of an app that takes no lock. They woul
 **Cost.** Beside a subscription on a write route, weak reads can be five minutes old, and a backup may find no quiet cut.
 
 **Tests.** `TestNoReaderIsShownHalfOfAGetThatSendsEventsPastItsTimeout`. Two expected failures show the rest: `TestNoReaderIsShownHalfOfAGetThatSendsEventsForLongerThanAnyWrite` and `TestAReadAtThePrimaryShowsNoHalfOfAWriteThatTakesNoLock`.
+
+**Later.** Cuts are now [hidden for as long as the work lasts](../hiding-work.md), on ports and WebSockets too.

@@ -25,3 +25,5 @@ those of a heartbeat that gets no reply, so one such connection would keep every
 **Cost.** Calls that only read hide cuts too. While calls overlap, readers lag by up to ten seconds, and new calls wait for up to one.
 
 **Tests.** `TestNoReaderIsShownHalfOfACall`.
+
+**Later.** Cuts are now [hidden for as long as the work lasts](../hiding-work.md), on ports and WebSockets too.

@@ -221,7 +221,6 @@ func (*mount) Dir() string                 { return "" }
 func (*mount) Close() error                { return nil }
 
 func (*mount) LockOwners() (locks.Owners, bool)      { return locks.Owners{}, false }
-func (*mount) HeldLocks() []locks.Lock               { return nil }
 func (*mount) LockOwnersSoFar() (locks.Owners, bool) { return locks.Owners{}, false }
 func (*mount) ChangesSoFar() (uint64, error)         { return 0, nil }
 

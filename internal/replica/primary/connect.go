@@ -36,12 +36,13 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 	p.sockets.Add(1)
 	p.viewer.tell(current.doubts.OpenedSocket)
 	if isForCalls { // Like a WebSocket, it keeps the service awake, and its session's reads at the primary.
-		return &drainedConn{p.streams.Add(current.streams, p.watchCalls(app), request.Client, true), p}, nil
+		return &drainedConn{p.streams.Add(current.streams, p.watchCalls(current, app), request.Client, true), p}, nil
 	}
 	gate := stream.Gate(p)
 	if port.Hold == spec.HoldSync {
 		gate = current.syncs
 	}
+	app = p.watchPort(current, app)
 	return &drainedConn{p.streams.AddConnection(current.streams, app, request.Client, gate), p}, nil
 }
 

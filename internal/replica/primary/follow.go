@@ -44,13 +44,13 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, r
 		untilOverdue = w.timeout
 	}
 	// A subscription is not meant to end, so its client's leaving is its only end. It may also be a job that reports its
-	// progress, so it is kept from readers for as long as any write may take.
+	// progress, so it is kept from readers like any other write.
 	untilLimit, endWork := untilOverdue, func() {}
 	isSubscription := response.IsSubscription(req.Method)
 	if !isSubscription {
 		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.viewer.linger()
 	} else if p.cfg.Spec.ReaderKind() != spec.ReadersNone {
-		endWork = p.viewer.lingerFor(a.began + app.LongestWrite - p.now())
+		endWork = p.viewer.linger()
 	}
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
 	changesBefore := p.cfg.Mount.Changes()
@@ -75,7 +75,8 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, r
 		defer releaseDrain()
 		record := w.readToEnd(rest)
 		endWork()
-		w.settle(record) // before the end is passed on, so that it waits for this record's cut
+		p.commits.wantCut(backgroundDelay) // It may have been settled long ago.
+		w.settle(record)                   // before the end is passed on, so that it waits for this record's cut
 		markOver()
 		_ = toClient.CloseWithError(rest.err)
 		// The end must leave before a drain is over, or a whole response would look broken.

@@ -75,8 +75,6 @@ func TestNoReaderIsShownHalfOfAGetThatSendsEventsPastItsTimeout(t *testing.T) {
 		<-time.After(time.Minute)
 		r.changeUnasked("half")
 		r.expectShown(toNone)
-		<-time.After(5 * time.Minute)
-		r.expectShown(toSnapshots)
 	})
 }
 
@@ -116,14 +114,14 @@ func TestAMoveWaitsForAStreamedWriteThatChangesNoFileForAWhile(t *testing.T) {
 }
 
 func TestNoReaderIsShownHalfOfAGetThatSendsEventsForLongerThanAnyWrite(t *testing.T) {
-	if testkit.KnownBug(t, "the last cut is for snapshots") {
-		return
-	}
 	withLiveReaders(t, "/healthz", func(r *rig) {
-		r.subscribe(r.sendKeyed("a", http.MethodGet, "/stream"))
+		s := r.subscribe(r.sendKeyed("a", http.MethodGet, "/stream"))
 		<-time.After(6 * time.Minute)
 		r.changeUnasked("half")
 		r.expectShown(toNone)
+		testkit.Check(r.t, s.app.Close())
+		s.expect("end")
+		r.expectShown(toSnapshots)
 	})
 }
 
@@ -138,14 +136,25 @@ func TestAReadAtThePrimaryShowsNoHalfOfAWriteThatTakesNoLock(t *testing.T) {
 	})
 }
 
-func TestReadersMoveOnBesideASubscriptionOnAWriteRoute(t *testing.T) {
-	if testkit.KnownBug(t, "the last cut is for") {
-		return
+// expectReminder expects the entry at which readers that have been shown nothing for ten seconds stop answering.
+func (r *rig) expectReminder() {
+	r.t.Helper()
+	<-time.After(10 * time.Second)
+	before := r.primary.commits.entries.Load()
+	<-time.After(3 * time.Second)
+	if r.primary.commits.entries.Load() == before {
+		r.t.Error("readers go on answering from an old state")
 	}
-	withLiveReaders(t, "/healthz", func(r *rig) {
-		r.subscribe(r.post("a", "/stream"))
-		<-time.After(time.Minute)
-		r.expect(r.post("b", "/"), "2")
-		r.expectShown(toAll)
-	})
+}
+
+func TestReadersGiveWayToThePrimaryBesideASubscriptionOnAWriteRoute(t *testing.T) {
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		withLiveReaders(t, "/healthz", func(r *rig) {
+			r.subscribe(r.sendKeyed("a", method, "/stream"))
+			<-time.After(time.Minute)
+			r.expect(r.post("b", "/"), "2")
+			r.expectShown(toNone)
+			r.expectReminder()
+		})
+	}
 }

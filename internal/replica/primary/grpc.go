@@ -2,6 +2,7 @@ package primary
 
 // Any gRPC call may write, and the primary sees only the bytes of its tunnel. For readers' sake it follows their
 // frames. A call is at work from each piece of its request until the next message or the end of its response.
+// Once its request has ended, it is at work until its response has too, as a streamed write is.
 
 import (
 	"encoding/binary"
@@ -11,7 +12,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 )
@@ -50,19 +50,35 @@ func (s *frameScanner) scan(data []byte, found func(http2.FrameHeader)) {
 type watchedCalls struct {
 	stream.Conn
 	p                   *Primary
+	run                 *run
 	requests, responses frameScanner
 
 	mu sync.Mutex
-	// atWork has, by each open call's stream, what ends its lingering work, or nil if it has none.
-	atWork map[uint32]func()
+	// calls has the open ones, by their streams. It is nil once the connection is closed.
+	calls map[uint32]*watchedCall
 }
 
-func (p *Primary) watchCalls(conn stream.Conn) stream.Conn {
+type watchedCall struct {
+	// end is set while it is at work.
+	end func()
+	// isSent says that its request has ended, and isStreaming that its response has gone on past a message since.
+	isSent, isStreaming bool
+}
+
+// work replaces the call's work with next, which may be nil.
+func (c *watchedCall) work(next func()) {
+	if c.end != nil {
+		c.end()
+	}
+	c.end = next
+}
+
+func (p *Primary) watchCalls(current *run, conn stream.Conn) stream.Conn {
 	if p.cfg.Spec.ReaderKind() == spec.ReadersNone {
 		return conn
 	}
 	requests := frameScanner{skipBytes: len(http2.ClientPreface)}
-	return &watchedCalls{Conn: conn, p: p, requests: requests, atWork: map[uint32]func(){}}
+	return &watchedCalls{Conn: conn, p: p, run: current, requests: requests, calls: map[uint32]*watchedCall{}}
 }
 
 func (c *watchedCalls) Unwrap() stream.Conn { return c.Conn }
@@ -88,23 +104,36 @@ func (c *watchedCalls) Read(data []byte) (int, error) {
 func (c *watchedCalls) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for id := range c.atWork {
+	for id := range c.calls {
 		c.abandon(id)
 	}
+	c.calls = nil
 	return c.Conn.Close()
 }
 
 func (c *watchedCalls) noteRequest(frame http2.FrameHeader) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch end, isOpen := c.atWork[frame.StreamID]; {
-	case frame.Type == http2.FrameHeaders && !isOpen:
-		c.atWork[frame.StreamID] = nil
-	case frame.Type == http2.FrameData && isOpen && end == nil:
-		c.atWork[frame.StreamID] = c.p.viewer.lingerFor(app.LongestWrite)
-		c.p.viewer.beginWrite()
+	switch call := c.calls[frame.StreamID]; {
+	case c.calls == nil:
+	case frame.Type == http2.FrameHeaders && call == nil:
+		c.calls[frame.StreamID] = new(watchedCall)
+	case frame.Type == http2.FrameData && call != nil:
+		call.isSent = frame.Flags.Has(http2.FlagDataEndStream)
+		if call.end == nil {
+			call.end = c.linger()
+		}
 	case frame.Type == http2.FrameRSTStream:
 		c.abandon(frame.StreamID)
+	}
+}
+
+func (c *watchedCalls) linger() (end func()) {
+	endWork := c.p.viewer.linger()
+	c.p.viewer.beginWrite()
+	return func() {
+		endWork()
+		c.p.commits.wantCut(backgroundDelay)
 	}
 }
 
@@ -114,21 +143,26 @@ func (c *watchedCalls) noteResponse(frame http2.FrameHeader) {
 	isTrailer := frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream)
 	isLastData := frame.Type == http2.FrameData && frame.Flags.Has(http2.FlagDataEndStream)
 	isOver := isTrailer || isLastData || frame.Type == http2.FrameRSTStream
-	if end := c.atWork[frame.StreamID]; end != nil && (isOver || frame.Type == http2.FrameData) {
-		c.atWork[frame.StreamID] = nil
-		end()
-	}
-	if isOver {
-		delete(c.atWork, frame.StreamID)
+	switch call := c.calls[frame.StreamID]; {
+	case call == nil:
+	case isOver:
+		call.work(nil)
+		delete(c.calls, frame.StreamID)
+	case frame.Type != http2.FrameData, call.isStreaming:
+	case call.isSent: // It may be a subscription, which no pause would see the end of.
+		call.isStreaming = true
+		call.work(c.p.viewer.beginMessage(c.run))
+	default:
+		call.work(nil)
 	}
 }
 
 // abandon takes a call whose client has left. Nothing will show when the app is done with it. c.mu is held.
 func (c *watchedCalls) abandon(id uint32) {
-	if end := c.atWork[id]; end != nil {
-		time.AfterFunc(c.p.cfg.Spec.Limits.RequestTimeout, end)
+	if call := c.calls[id]; call != nil && call.end != nil {
+		time.AfterFunc(c.p.cfg.Spec.Limits.RequestTimeout, call.end)
 	}
-	delete(c.atWork, id)
+	delete(c.calls, id)
 }
 
 // pauseCalls returns when a new call may begin.
@@ -140,10 +174,10 @@ func (p *Primary) pauseCalls() {
 	if began < pauses.dueAt {
 		return
 	}
-	for p.viewer.isHiding() && p.now()-began < callPause && notify.Sleep(p.ctx, callPausePoll) {
+	for p.viewer.mayBeQuietSoon() && p.now()-began < callPause && notify.Sleep(p.ctx, callPausePoll) {
 	}
 	pauses.dueAt = p.now() + callPauseInterval
-	if p.viewer.isHiding() {
+	if p.viewer.mayBeQuietSoon() {
 		pauses.dueAt = p.now() + vainPauseInterval
 	}
 }

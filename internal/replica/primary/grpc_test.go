@@ -39,25 +39,16 @@ func TestNoReaderIsShownHalfOfACall(t *testing.T) {
 		<-time.After(callPauseInterval)
 		go call(3) // It would overlap the first, and so must wait for a quiet cut.
 		r.expectShown(toNone)
-		testkit.Check(r.t, http2.NewFramer(app, nil).WriteData(1, false, []byte("done")))
+		testkit.Check(r.t, http2.NewFramer(app, nil).WriteData(1, true, []byte("done")))
 		r.expectShown(toAll)
 		r.changeUnasked("half of the second")
 		r.expectShown(toNone)
-	})
-}
 
-func TestNoReaderIsShownHalfOfWhatAPortsMessageBegan(t *testing.T) {
-	if testkit.KnownBug(t, "the last cut is for") {
-		return
-	}
-	withRig(t, func(r *rig) {
-		r.readers = spec.ReadersSnapshot
-		r.failOver()
-		conn := testkit.Must(r.primary.Connect(r.t.Context(), tunnel.Request{Port: rigPort, MaxWait: time.Second}))
-		defer conn.Close()
-		go func() { _, _ = io.Copy(io.Discard, <-r.appEnds) }()
-		testkit.Must(io.WriteString(conn, "transfer"))
-		r.changeUnasked("half")
+		testkit.Check(r.t, http2.NewFramer(app, nil).WriteData(3, false, []byte("progress")))
+		<-time.After(time.Hour)
+		r.changeUnasked("more of the second")
 		r.expectShown(toNone)
+		testkit.Check(r.t, http2.NewFramer(app, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 3, EndStream: true}))
+		r.expectShown(toAll)
 	})
 }

@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
@@ -38,17 +37,9 @@ func (o *lockOwners) diedAtWork(current *run, takers locks.Owners, seen visibili
 	return died
 }
 
-// isAtWorkUnderLock takes each report, and says whether the run holds a write lock that it does not keep for life, as
-// bbolt does its own. A read that waits for that lock at the primary must not find a snapshot that lacks it.
-func (r *run) isAtWorkUnderLock(report locks.Report) bool {
-	r.lifelong.Held = slices.DeleteFunc(r.lifelong.Held, func(l locks.Lock) bool { return !report.Covers(l) })
-	return slices.ContainsFunc(report.Held, func(l locks.Lock) bool { return l.Write && !r.lifelong.Covers(l) })
-}
-
 // endStart takes a run that has just become healthy, and has been given no request.
 func (v *viewer) endStart(started *run) {
 	if v.watchesLocks {
-		started.lifelong.Held = v.mount.HeldLocks()
 		v.forgetTheDead(started)
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func TestSnapshotsStandInOnlyUnderALockThatIsKeptForLife(t *testing.T) {
+func TestNoCutIsShownWhileAWriteLockIsHeld(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		r.locked.Store(true)
 		r.failOver()
 		<-time.After(2 * slowStart)
 		r.changeUnasked("kept")
-		r.expectShown(toSnapshots)
+		r.expectShown(toNone)
 
 		r.locked.Store(false)
 		r.changeUnasked("whole")
@@ -85,7 +85,7 @@ func TestLocksHideWorkFromTheSnapshotsOfASpecWithScratch(t *testing.T) {
 		}
 		<-time.After(2 * slowStart)
 		r.changeUnasked("under a lock that is kept for life")
-		r.expectShown(toSnapshots)
+		r.expectShown(toNone)
 		r.locked.Store(false)
 		r.changeUnasked("whole")
 		<-time.After(2 * slowStart)
@@ -96,14 +96,32 @@ func TestLocksHideWorkFromTheSnapshotsOfASpecWithScratch(t *testing.T) {
 }
 
 func TestNoReaderIsShownHalfOfAJobThatHasHeldItsLockSinceTheStart(t *testing.T) {
-	if testkit.KnownBug(t, "the last cut is for snapshots") {
-		return
-	}
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		r.locked.Store(true)
 		r.failOver()
 		<-time.After(2 * slowStart)
 		r.changeUnasked("half")
 		r.expectShown(toNone)
+	})
+}
+
+func TestALockThatIsKeptForLifeIsReportedOnceAndCostsReadsNoEntries(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.locked.Store(true)
+		r.failOver()
+		<-time.After(2 * slowStart)
+		r.changeUnasked("kept")
+		r.expectShown(toNone)
+		before := r.primary.commits.entries.Load()
+		for range 20 {
+			r.expect(r.get(), "1")
+		}
+		if entries := r.primary.commits.entries.Load() - before; entries > 0 {
+			t.Errorf("reads have put %d entries into the log", entries)
+		}
+		<-time.After(time.Minute)
+		if told := r.toldOfLock.Load(); told != 1 {
+			t.Errorf("the tenant was told %d times", told)
+		}
 	})
 }

@@ -95,6 +95,7 @@ type rig struct {
 	unleased        atomic.Bool
 	slowConfirm     atomic.Bool // the next one is never answered
 	farQuorum       atomic.Bool // each takes farRoundTrip
+	toldOfLock      atomic.Int32
 	launches        atomic.Int32
 	extraPasses     atomic.Int32 // over the files, between cuts
 	inApp           atomic.Int32
@@ -171,7 +172,11 @@ func (r *rig) failOver() {
 			}, nil
 		},
 		RoomForWrite: func(*exchange.Request) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
-		Report: func(string, string) {},
+		Report: func(_, message string) {
+			if message == keptLockMessage {
+				r.toldOfLock.Add(1)
+			}
+		},
 	})
 	if err != nil {
 		r.t.Fatal(err)
@@ -515,7 +520,7 @@ func (r *rig) LockOwnersSoFar() (locks.Owners, bool) {
 	return r.LockOwners()
 }
 
-func (r *rig) HeldLocks() []locks.Lock {
+func (r *rig) heldLocks() []locks.Lock {
 	if r.locked.Load() {
 		return []locks.Lock{{Inode: 7, Write: true}}
 	}
@@ -523,7 +528,7 @@ func (r *rig) HeldLocks() []locks.Lock {
 }
 
 func (r *rig) Locks() []byte {
-	if held := r.HeldLocks(); held != nil {
+	if held := r.heldLocks(); held != nil {
 		return locks.Report{Held: held}.Encode()
 	}
 	if r.tookLock.Swap(false) {

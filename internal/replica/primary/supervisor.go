@@ -14,7 +14,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 	"github.com/driftwell/driftwell/internal/state/capture"
-	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
 const (
@@ -57,8 +56,6 @@ type run struct {
 	doubts visibility.Run
 	// exits is what Exits said at the last two reports with no write lock held, the earlier first. See [lockOwners], whose lock guards it.
 	exits [2]uint64
-	// lifelong has the locks that the run has held ever since it became healthy. The same lock guards it.
-	lifelong locks.Report
 }
 
 // beginWrite counts a write until endWrite is called.

@@ -18,13 +18,15 @@ import (
 // healthRetry is the rest after an app has not become healthy again in all the time that a start may take.
 const healthRetry = time.Second
 
+const keptLockMessage = "the primary serves all reads for now, because the app keeps a write lock and may be " +
+	"half way through a job; if its store keeps that lock for life, set `readers: snapshot`"
+
 // WatchedMount is as much of a [Mount] as it takes to tell what the app is doing.
 type WatchedMount interface {
 	Locks() []byte
 	LocksDue() bool
 	LockOwners() (owners locks.Owners, held bool)
 	LockOwnersSoFar() (owners locks.Owners, held bool)
-	HeldLocks() []locks.Lock
 	Changes() uint64
 	ChangesSoFar() (uint64, error)
 	LastChanged() string
@@ -105,15 +107,23 @@ func (v *viewer) linger() (end func()) {
 	return func() { v.tell(v.judge.EndLingering) }
 }
 
-// lingerFor is [viewer.linger] for a limited time.
-func (v *viewer) lingerFor(limit time.Duration) (end func()) {
-	endWork := sync.OnceFunc(v.linger())
-	timer := time.AfterFunc(limit, func() { endWork(); v.wantCut(0) })
+// beginMessage is [visibility.Run.BeginMessage]. The caller must call end once.
+func (v *viewer) beginMessage(current *run) (end func()) {
+	v.tell(current.doubts.BeginMessage)
 	return func() {
-		timer.Stop()
-		endWork()
-		v.wantCut(backgroundDelay)
+		var wasLast bool
+		v.tell(func() { wasLast = current.doubts.EndMessage() })
+		if wasLast {
+			v.wantCut(backgroundDelay)
+		}
 	}
+}
+
+// mayBeQuietSoon reports whether the last cut was kept from readers, and a pause in new work could end that.
+func (v *viewer) mayBeQuietSoon() bool {
+	var isInVain bool
+	v.tell(func() { isInVain = v.judge.HidesForMessages(doubtsOf(v.app.recovered.Load())) })
+	return !isInVain && v.isHiding()
 }
 
 func (v *viewer) isLingering() (is bool) {
@@ -168,6 +178,9 @@ func (v *viewer) act(current *run, next visibility.Actions) {
 	if next.WantsCut {
 		v.wantCut(next.CutAt - v.now())
 	}
+	if next.LockIsKept {
+		v.report("reader-demoted", keptLockMessage)
+	}
 	if why := next.NewHold; why != nil {
 		if errors.Is(why, visibility.ErrBackground) {
 			why = fmt.Errorf("%w (it changed %.200q)", why, v.mount.LastChanged())
@@ -218,7 +231,7 @@ func (w *cutWatch) atSeal(madeVersion bool) (reported bool) {
 	w.seen.Changes = w.mount.Changes()
 	w.lockTakers, w.seen.LockHeld = w.mount.LockOwners()
 	w.seen.LockTaken = !w.lockTakers.Empty()
-	w.seen.Reported = w.cut.NeedsReport || madeVersion || w.mount.LocksDue()
+	w.seen.Reported = w.cut.NeedsReport(w.seen.LockHeld) || madeVersion || w.mount.LocksDue()
 	if w.seen.Reported {
 		w.lockReport = w.mount.Locks()
 	}
@@ -250,7 +263,6 @@ func (w *cutWatch) lookAtApp() {
 	if seen.Reported {
 		report, _ := locks.ParseReport(w.lockReport) // without live readers there is none
 		seen.ReportHeld, seen.ReportTaken = report.WriteHeld(), !report.Taken.Empty()
-		seen.MidWork = w.run != nil && w.run.isAtWorkUnderLock(report)
 	}
 	seen.Ending = w.cfg.Live && (!w.app.isServing(w.run) || seen.Reported && w.run.Ending())
 }

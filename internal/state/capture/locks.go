@@ -75,14 +75,6 @@ func (m *Mount) LockOwnersSoFar() (owners locks.Owners, held bool) {
 	return m.LockOwners()
 }
 
-// HeldLocks returns those that the app holds now. Call it between cuts.
-func (m *Mount) HeldLocks() []locks.Lock {
-	m.flushMu.Lock()
-	defer m.flushMu.Unlock()
-	_ = m.flush() // a failure raises Activity, and the next cut reports it
-	return slices.Clone(m.locks.report.Held)
-}
-
 // Locks returns the encoded [locks.Report] of the cut being sealed, or nil
 // without [Options.Locks]. Call it inside seal, and only if the report will be
 // sent, because the next one starts where this one ends.

@@ -13,17 +13,25 @@ const remindInterval = 12 * time.Second
 
 // Cut is one that is being judged.
 type Cut struct {
-	// NeedsReport says that readers or backups need an entry, even if no file has changed.
-	NeedsReport bool
 	// Verdict is final after [Judge.EndCut], and means something only if the cut is reported.
 	Verdict Verdict
 
 	// run is the last that had become healthy. The cut may hold less than a later one has done.
-	run   *Run
-	begun int
+	run                  *Run
+	begun, messagesBegun int
+	// hasMessage says that one awaited a reply.
+	hasMessage bool
+	// owesReport and endsHiding are the reasons for [Cut.NeedsReport], and wasMidWork is as in the Judge.
+	owesReport, endsHiding, wasMidWork bool
 	// noWork says that no write or command was running, and sound that the app needed no recovery.
 	noWork, sound bool
 	seen          Sighting
+}
+
+// NeedsReport says that readers or backups need an entry, even if no file has changed.
+func (c *Cut) NeedsReport(lockHeld bool) bool {
+	staysHidden := c.wasMidWork && lockHeld
+	return c.owesReport || c.endsHiding && !staysHidden
 }
 
 // Sighting is what was found out at a seal, and just after it.
@@ -43,8 +51,6 @@ type Sighting struct {
 	Reported bool
 	// ReportHeld and ReportTaken say that the entry lists a write lock as held, and as taken since the last entry.
 	ReportHeld, ReportTaken bool
-	// MidWork says that the run holds a write lock which it does not keep for life.
-	MidWork bool
 	// OwnerDied says that files have changed under a lock that may have gone with its process.
 	OwnerDied bool
 }
@@ -60,31 +66,38 @@ type Actions struct {
 	CutAt    time.Duration
 	// NewHold is the reason for a live-read hold of which the tenant is to be told.
 	NewHold error
+	// LockIsKept has the tenant told that a write lock is keeping all cuts from readers.
+	LockIsKept bool
 }
 
 // BeginCut comes before a seal. noWrites says that the pipeline has none running, and serving is as in a [Sighting].
 func (j *Judge) BeginCut(now time.Duration, last *Run, serving, noWrites bool) *Cut {
 	c := &Cut{
 		run: last, begun: j.begun, noWork: noWrites && j.commands == 0 && j.lingering == 0,
-		sound: serving && last.failures == 0,
+		sound: serving && last.failures == 0, wasMidWork: j.midWork,
 	}
-	endsHiding := j.IsHiding() && j.isShowable(c) // The last write may have ended without a change.
+	if last != nil {
+		c.messagesBegun, c.hasMessage = last.messagesBegun, last.messages > 0
+	}
+	c.endsHiding = j.IsHiding() && j.isShowable(c) // The last write may have ended without a change.
 	changesHold := (j.HoldReason(last) != nil) != j.reported.Hold
 	changesUnanswered := last != nil && last.unanswered != j.reported.Unanswered
 	reminds := j.remindAt != 0 && now >= j.remindAt
-	c.NeedsReport = endsHiding || changesHold || changesUnanswered || reminds
+	c.owesReport = changesHold || changesUnanswered || reminds
 	return c
 }
 
 func (j *Judge) isShowable(c *Cut) bool {
 	isForSnapshots := !j.cfg.Live || c.run != nil && c.run.asleep
-	return c.noWork && (c.sound || isForSnapshots)
+	mayHoldHalf := c.hasMessage && j.heedsMessages(c.run)
+	return c.noWork && !mayHoldHalf && (c.sound || isForSnapshots)
 }
 
 // Sealed corrects a cut by what has happened since it began.
 func (j *Judge) Sealed(now time.Duration, c *Cut, seen Sighting) (next Actions) {
 	c.seen = seen
 	c.noWork = c.noWork && j.begun == c.begun
+	c.hasMessage = c.hasMessage || c.run != nil && c.run.messagesBegun != c.messagesBegun
 	c.sound = c.sound && j.cfg.Live && seen.Serving && !seen.Ending
 	changed, locked := seen.Changes != j.changesAtCut, j.locked || seen.LockHeld || seen.LockTaken
 	unasked := c.sound && (j.unasked || j.idle == c.run && changed)
@@ -105,16 +118,32 @@ func (j *Judge) Sealed(now time.Duration, c *Cut, seen Sighting) (next Actions) 
 		return next
 	}
 
-	j.midWork = seen.MidWork
-	c.Verdict.Quiet = j.isShowable(c) && !seen.MidWork
+	next.LockIsKept = j.followLock(now, c)
 	if c.run != nil {
 		c.Verdict.Unanswered = c.run.unanswered
 	}
 	if j.cfg.Live {
 		next.NewHold = j.holdIfNeeded(c, unasked && !locked)
+	}
+	c.Verdict.Quiet = j.isShowable(c) && !j.midWork
+	if j.cfg.Live {
 		j.planHealth(now, c, &next)
 	}
 	return next
+}
+
+// followLock takes each report. Any write lock hides its cut: one that a store keeps for life looks just like that of
+// a job which began with the app. It reports whether it is time to tell the tenant of such a lock.
+func (j *Judge) followLock(now time.Duration, c *Cut) (isKept bool) {
+	if !j.midWork {
+		j.midWorkSince = now
+	}
+	j.midWork = c.seen.ReportHeld
+	isKept = j.midWork && now-j.midWorkSince >= remindInterval && c.run != nil && !c.run.toldOfLock
+	if isKept {
+		c.run.toldOfLock = true
+	}
+	return isKept
 }
 
 // jobLetGo takes each report, and says whether a job's write lock has gone since the last. It may also have come since
@@ -148,15 +177,18 @@ func (j *Judge) EndCut(now time.Duration, c *Cut) Actions {
 	if c.seen.Reported {
 		j.reported = c.Verdict
 	}
-	hidesForLong := j.IsHiding() && (j.midWork || j.lingering > 0)
+	j.hidesWrite = j.hidesWrite && j.IsHiding()
+	hidesOwnWork := j.midWork || j.HidesForMessages(c.run)
+	wait := remindInterval
+	if !hidesOwnWork && !j.hidesWrite { // Readers lack only a write of which the primary would show half.
+		wait = j.cfg.LongestWrite
+	}
+	hidesForLong := j.IsHiding() && (hidesOwnWork || j.lingering > 0)
 	switch {
 	case !j.cfg.HasReaders || !hidesForLong:
 		j.remindAt = 0
-	case !c.seen.Reported && j.remindAt != 0:
-	case j.midWork:
-		j.remindAt = now + remindInterval
-	default: // No lock keeps a read at the primary from half of the write, so that gets its time.
-		j.remindAt = now + j.cfg.LongestWrite
+	case c.seen.Reported || j.remindAt == 0:
+		j.remindAt = now + wait
 	}
 	return Actions{WantsCut: j.remindAt != 0, CutAt: j.remindAt}
 }

@@ -18,6 +18,9 @@ type model struct {
 
 	changes                     uint64
 	writes, commands, lingering int
+	messages                    int
+	// messaged is set if one has been open since the present cut began.
+	messaged bool
 	// worked is set if any of those has run since the present cut began.
 	worked bool
 	// broken lasts until the app is healthy again, and ruined until it restarts.
@@ -35,7 +38,7 @@ func TestNoReaderIsShownUnfinishedWorkAndAnIdleAppIsShown(t *testing.T) {
 				m.work()
 				m.cut(m.work)
 			}
-			for m.writes+m.commands+m.lingering > 0 {
+			for m.writes+m.commands+m.lingering+m.messages > 0 {
 				m.end()
 			}
 			m.restart()
@@ -66,6 +69,9 @@ func (m *model) work() {
 			m.BeginLingering()
 			m.writes, m.lingering = m.writes-1, m.lingering+1
 		}
+	case 7:
+		m.run.BeginMessage()
+		m.messages, m.messaged = m.messages+1, true
 	case 5, 6:
 		if m.watched {
 			m.broken, m.watched = false, !m.run.Recovered(m.run.Failures())
@@ -93,15 +99,19 @@ func (m *model) end() {
 	case m.lingering > 0:
 		m.lingering--
 		m.EndLingering()
+	case m.messages > 0:
+		m.messages--
+		m.run.EndMessage()
 	}
 }
 
 // cut lets the app do something between its beginning and its seal.
 func (m *model) cut(meanwhile func()) {
-	if m.writes+m.commands+m.lingering == 0 && m.rng.IntN(20) == 0 {
+	if m.writes+m.commands+m.lingering+m.messages == 0 && m.rng.IntN(20) == 0 {
 		m.restart()
 	}
 	m.worked = m.writes+m.commands+m.lingering > 0
+	m.messaged = m.messages > 0
 	c := m.BeginCut(m.now, m.run, true, m.writes == 0)
 	meanwhile()
 	next := m.Sealed(m.now, c, Sighting{Changes: m.changes, Serving: true, Reported: true})
@@ -116,6 +126,8 @@ func (m *model) cut(meanwhile func()) {
 	switch v := c.Verdict; {
 	case v.Quiet && m.worked:
 		m.Fatal("a cut beside work is quiet")
+	case v.Quiet && m.messaged && (!m.cfg.Live || v.Hold):
+		m.Fatal("snapshots are shown a cut beside a message")
 	case m.cfg.Live && v.Quiet && !v.Hold && (m.broken || m.ruined):
 		m.Fatal("live readers are shown what a failed write has left")
 	case (v.Unanswered != 0) != m.ruined:

@@ -7,6 +7,9 @@
 //   - It has a live-read hold if only a start of the app can make it safe. A snapshot reader is such a start. A live
 //     reader does not start again, so it would show half-done work that the app's next start undoes.
 //
+// No rule lets a cut be shown because work has gone on for long. Readers that are shown nothing stop answering, and
+// the primary serves their reads.
+//
 // This file follows the work, cut.go judges each cut, and health.go says when the app is asked about one.
 //
 // It is a state machine that does no I/O, reads no clock, starts no goroutine and is not safe for concurrent use.
@@ -73,10 +76,23 @@ type Run struct {
 	// What a message makes it do cannot be told from the work of a write that overlaps it.
 	hadSocket bool
 	asleep    bool
+	// messages counts those that await a reply, and messagesBegun all that it has been sent.
+	messages, messagesBegun int
+	// toldOfLock is set once the tenant has been told that it keeps a write lock.
+	toldOfLock bool
 }
 
 // OpenedSocket notes a WebSocket, or a connection to a port.
 func (r *Run) OpenedSocket() { r.hadSocket = true }
+
+// BeginMessage must come before a client's message on a port or a WebSocket reaches the app.
+func (r *Run) BeginMessage() { r.messages, r.messagesBegun = r.messages+1, r.messagesBegun+1 }
+
+// EndMessage notes the app's reply. If that leaves none open, the caller must ask for a cut.
+func (r *Run) EndMessage() (wasLast bool) {
+	r.messages--
+	return r.messages == 0
+}
 
 // CommandKilled notes a command whose locks have gone in the middle of its work.
 func (r *Run) CommandKilled() { r.doubtForLife(ErrKilled) }
@@ -109,8 +125,9 @@ type Judge struct {
 	unasked bool
 	// locked says that a write lock was held at the last cut. What is written under it may come in the next.
 	locked bool
-	// midWork is the last report's [Sighting.MidWork].
-	midWork bool
+	// midWork says that one was held at the last report, as at all since midWorkSince.
+	midWork      bool
+	midWorkSince time.Duration
 	// jobHasLock says that a write lock is held, and was so at a time when no write or command was running.
 	jobHasLock bool
 	// background is set for good once the release has been seen to work unasked without a lock.
@@ -119,6 +136,8 @@ type Judge struct {
 	asked asked
 	// remindAt is when readers are next to be told that cuts are hidden from them, or zero.
 	remindAt time.Duration
+	// hidesWrite says that a write or a command has ended since readers were last shown a cut.
+	hidesWrite bool
 }
 
 // New returns a Judge that takes over from the last primary's.
@@ -141,7 +160,7 @@ func (j *Judge) BeginCommand(changes uint64) {
 }
 
 // EndCommand undoes one call of BeginCommand.
-func (j *Judge) EndCommand() { j.commands-- }
+func (j *Judge) EndCommand() { j.commands, j.hidesWrite = j.commands-1, true }
 
 // BeginLingering keeps cuts from being quiet until [Judge.EndLingering], for work that the pipeline does not wait for.
 func (j *Judge) BeginLingering() { j.lingering++ }
@@ -158,6 +177,7 @@ func (j *Judge) IsLingering() bool { return j.lingering > 0 }
 // A 5xx may come from a proxy whose server has died. The app must then be healthy anew, which is all that a start
 // would prove. A 504 says that such a proxy has stopped waiting, so it is no better than no response.
 func (j *Judge) EndWrite(now time.Duration, r *Run, status int) (watchRecovery bool) {
+	j.hidesWrite = true
 	switch {
 	case status == 0, status == http.StatusGatewayTimeout:
 		r.doubtForLife(ErrUnanswered)
@@ -170,6 +190,15 @@ func (j *Judge) EndWrite(now time.Duration, r *Run, status int) (watchRecovery b
 
 // IsHiding reports whether the last cut was kept from readers.
 func (j *Judge) IsHiding() bool { return !j.reported.Quiet }
+
+// HidesForMessages reports whether no cut can be quiet until the app has replied to some message.
+func (j *Judge) HidesForMessages(last *Run) bool {
+	return last != nil && last.messages > 0 && j.heedsMessages(last)
+}
+
+// heedsMessages is false while live readers are in use. The tenant has vouched that file locks then show all work, and
+// a change without one brings a hold. Many messages never get a reply, and would cost such an app its near reads.
+func (j *Judge) heedsMessages(last *Run) bool { return !j.cfg.Live || j.HoldReason(last) != nil }
 
 // WantsCutAfterStart reports whether a run that has just become healthy needs a cut, though it may have changed
 // nothing. Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.

@@ -1,0 +1,115 @@
+package primary
+
+// A client's message on a port or a WebSocket may begin a write, and nothing says whether it has. For readers' sake
+// it counts as work until the app next sends something on that connection.
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/driftwell/driftwell/internal/stream"
+)
+
+// watchedMessages is the app's end of such a connection.
+type watchedMessages struct {
+	stream.Conn
+	// These take each piece that goes to the app or comes from it, and say whether it has any part of a message.
+	asks, replies func(piece []byte) bool
+	begin         func() (end func())
+	// timeout is how long the app is taken to work on after its client has left, since nothing will show its end.
+	timeout time.Duration
+
+	mu sync.Mutex
+	// end is set while a message has had no reply.
+	end func()
+}
+
+func (p *Primary) watchPort(current *run, conn stream.Conn) stream.Conn {
+	hasBytes := func(piece []byte) bool { return len(piece) > 0 }
+	return p.watchMessages(current, conn, hasBytes, hasBytes)
+}
+
+// watchWebSocket passes over pings, pongs and closes.
+func (p *Primary) watchWebSocket(current *run, conn stream.Conn) stream.Conn {
+	return p.watchMessages(current, conn, new(socketScanner).hasData, new(socketScanner).hasData)
+}
+
+func (p *Primary) watchMessages(current *run, conn stream.Conn, asks, replies func([]byte) bool) stream.Conn {
+	if !p.viewer.cfg.HasReaders {
+		return conn
+	}
+	return &watchedMessages{
+		Conn: conn, asks: asks, replies: replies, timeout: p.cfg.Spec.Limits.RequestTimeout,
+		begin: func() func() { return p.viewer.beginMessage(current) },
+	}
+}
+
+func (c *watchedMessages) Unwrap() stream.Conn { return c.Conn }
+
+func (c *watchedMessages) Write(piece []byte) (int, error) {
+	c.mu.Lock()
+	if c.asks(piece) && c.end == nil && c.begin != nil {
+		c.end = c.begin()
+	}
+	c.mu.Unlock()
+	return c.Conn.Write(piece)
+}
+
+func (c *watchedMessages) Read(piece []byte) (int, error) {
+	n, err := c.Conn.Read(piece)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isReply := c.replies(piece[:n]) || errors.Is(err, io.EOF)
+	if isReply && c.end != nil {
+		c.end()
+		c.end = nil
+	}
+	return n, err
+}
+
+func (c *watchedMessages) Close() error {
+	c.mu.Lock()
+	if c.end != nil {
+		time.AfterFunc(c.timeout, c.end)
+	}
+	c.begin, c.end = nil, nil
+	c.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// socketScanner follows the frames in one direction of a WebSocket.
+type socketScanner struct {
+	// head is the part of a frame's head that has come, and payloadBytes what is left of the last frame.
+	head         []byte
+	payloadBytes int64
+	isData       bool
+	// isMalformed has all further bytes count as data.
+	isMalformed bool
+}
+
+// hasData takes the next bytes, and reports whether any belong to a data frame.
+func (s *socketScanner) hasData(piece []byte) (has bool) {
+	for len(piece) > 0 && !s.isMalformed {
+		if s.payloadBytes > 0 {
+			n := min(s.payloadBytes, int64(len(piece)))
+			piece, s.payloadBytes, has = piece[n:], s.payloadBytes-n, has || s.isData
+			continue
+		}
+		before := len(s.head)
+		s.head = append(s.head, piece[:min(len(piece), ws.MaxHeaderSize-before)]...)
+		rest := bytes.NewReader(s.head)
+		header, err := ws.ReadHeader(rest)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return has
+		}
+		piece = piece[max(len(s.head)-rest.Len()-before, 0):]
+		s.head, s.payloadBytes, s.isData, s.isMalformed = s.head[:0], header.Length, header.OpCode.IsData(), err != nil
+		has = has || s.isData
+	}
+	return has || s.isMalformed
+}

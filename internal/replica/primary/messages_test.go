@@ -1,0 +1,140 @@
+package primary
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/tunnel"
+)
+
+func withSnapshots(t *testing.T, test func(*rig)) {
+	withRig(t, func(r *rig) {
+		r.readers = spec.ReadersSnapshot
+		r.failOver()
+		test(r)
+	})
+}
+
+// deafApp takes the app's end of a connection, at both ends of which all is read and dropped.
+func (r *rig) deafApp(client stream.Conn) net.Conn {
+	app := <-r.appEnds
+	go func() { _, _ = io.Copy(io.Discard, app) }()
+	go func() { _, _ = io.Copy(io.Discard, client) }()
+	return app
+}
+
+func (r *rig) openPort() (client stream.Conn, app net.Conn) {
+	client = testkit.Must(r.primary.Connect(r.t.Context(), tunnel.Request{Port: rigPort, MaxWait: 5 * time.Second}))
+	return client, r.deafApp(client)
+}
+
+func TestNoReaderIsShownHalfOfWhatAPortsMessageBegan(t *testing.T) {
+	withSnapshots(t, func(r *rig) {
+		client, app := r.openPort()
+		defer client.Close()
+		testkit.Must(io.WriteString(client, "transfer"))
+		<-time.After(time.Hour)
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+		r.expectReminder()
+		testkit.Must(io.WriteString(app, "done"))
+		r.expectShown(toAll)
+	})
+}
+
+func TestAMessageWhoseClientHasLeftHidesCutsForARequestTimeout(t *testing.T) {
+	withSnapshots(t, func(r *rig) {
+		client, _ := r.openPort()
+		testkit.Must(io.WriteString(client, "transfer"))
+		testkit.Check(r.t, client.Close())
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+		<-time.After(r.primary.cfg.Spec.Limits.RequestTimeout)
+		r.expectShown(toAll)
+	})
+}
+
+func TestOnlyAWebSocketsDataFramesBeginAndEndWork(t *testing.T) {
+	withSnapshots(t, func(r *rig) {
+		opening := r.post("a", "/socket")
+		r.expect(opening, "")
+		defer opening.response.Close()
+		client := opening.response.Stream
+		app := r.deafApp(client)
+		testkit.Check(r.t, ws.WriteFrame(client, ws.MaskFrame(ws.NewPongFrame([]byte("alive")))))
+		r.changeUnasked("whole")
+		r.expectShown(toAll)
+
+		testkit.Check(r.t, ws.WriteFrame(client, ws.MaskFrame(ws.NewTextFrame([]byte("transfer")))))
+		testkit.Check(r.t, ws.WriteFrame(app, ws.NewPingFrame([]byte("alive?"))))
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+		testkit.Check(r.t, ws.WriteFrame(app, ws.NewTextFrame([]byte("done"))))
+		r.expectShown(toAll)
+	})
+}
+
+func TestLiveReadersHeedAMessageOnlyOnceTheAppHasWorkedWithoutALock(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		client, app := r.openPort()
+		defer client.Close()
+		testkit.Must(io.WriteString(client, "heartbeat"))
+		r.tookLock.Store(true)
+		r.changeUnasked("a transaction")
+		<-time.After(2 * slowStart)
+		r.expectShown(toAll)
+
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+		testkit.Must(io.WriteString(app, "done"))
+		r.expectShown(toSnapshots)
+	})
+}
+
+func TestAWebSocketsDataIsFoundHoweverItIsCutUp(t *testing.T) {
+	random := testkit.NewRand(t)
+	var scanner socketScanner
+	for range 500 {
+		frame := ws.NewPingFrame(make([]byte, random.IntN(20)))
+		isData := random.IntN(2) == 0
+		if isData {
+			frame = ws.NewBinaryFrame(make([]byte, []int{0, 5, 300, 70_000}[random.IntN(4)]))
+		}
+		if random.IntN(2) == 0 {
+			frame = ws.MaskFrame(frame)
+		}
+		var encoded bytes.Buffer
+		testkit.Check(t, ws.WriteFrame(&encoded, frame))
+		var last bool
+		for size := 1 + random.IntN(20); encoded.Len() > 0; size += random.IntN(size + 1) {
+			last = scanner.hasData(encoded.Next(size))
+			if last && !isData {
+				t.Fatal("a ping counts as a message")
+			}
+		}
+		if last != isData {
+			t.Fatalf("the end of %+v does not count as a message", frame.Header)
+		}
+	}
+}
+
+func FuzzSocketScanner(f *testing.F) {
+	f.Add([]byte("\x81\x85maskhello\x89\x00\x82\x7f\xff\xff\xff\xff\xff\xff\xff\xff"), uint8(3))
+	f.Fuzz(func(t *testing.T, data []byte, size uint8) {
+		var scanner socketScanner
+		for rest := bytes.NewBuffer(data); rest.Len() > 0; {
+			scanner.hasData(rest.Next(1 + int(size)))
+			if len(scanner.head) >= ws.MaxHeaderSize {
+				t.Fatalf("it keeps %d bytes", len(scanner.head))
+			}
+		}
+	})
+}

@@ -1,0 +1,44 @@
+# Hiding work from readers for as long as it lasts
+
+## The problem
+
+Three guesses let readers show half of the app's work. Each had a test that was expected to fail.
+
+| Guess | Wrong for |
+|---|---|
+| A `GET` that has sent events for five minutes is a subscription | [A long job that reports its progress](bugs/a-reader-showed-half-of-a-get.md) |
+| A write lock that has been held since the start is the store's own | [A job that began with the app](bugs/a-jobs-lock-passes-for-a-lifelong-one.md) |
+| What follows a message on a port or a WebSocket is background work | [A write that comes that way](bugs/a-reader-showed-half-of-a-grpc-call.md) |
+
+Each cure had been built before, and dropped because it could leave readers with nothing to show. But that costs only time: a reader that
+is shown nothing for ten seconds stops answering at the next commit, and the primary takes its reads.
+
+## The choice
+
+The guesses are deleted, with the five-minute limit on a gRPC call. The primary sends that next commit after twelve seconds whenever readers lack a finished write.
+It used to wait five minutes, which is how old a read beside a subscription could be.
+
+These were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Trust a lock until files change under it with no write running | A job can do its first half before the app is healthy, or beside a write. |
+| Take a message for a heartbeat if no file changes for a while | On a busy service some file always changes. On an idle one it is the first guess again. |
+| Hide messages from live readers too | Their tenant has vouched that locks show all work, and a change without one brings in snapshots, which do heed messages. An SQLite app with one-way heartbeats would lose its near reads for nothing. |
+
+**A trap.** A hidden cut makes the next one report, in case it is quiet. Under a lock that is never released, every read at the primary would have put an entry into the log.
+A cut that finds the lock still held now reports nothing.
+
+## What it costs
+
+Nothing was timed. These lose their near reads while the work lasts, and their backups wait and then say that they may hold part of a write:
+
+- `readers: live` on a store that keeps a *write* lock for life. An event says to set `readers: snapshot`. SQLite in WAL mode keeps only read locks.
+- Any readers, beside a subscription on a write route.
+- Snapshot readers, beside a message that gets no reply, a gRPC subscription, or a port so busy that some message is always open.
+  A client's answer to the app's own heartbeat, as in Socket.IO, is such a message.
+
+## What remains
+
+Any message from the app counts as the reply, so a broadcast or the first of two pipelined replies ends the hiding early. What follows is background work, which no cut can show.
+A message whose client has left hides cuts for one `request_timeout`.
