@@ -39,7 +39,7 @@ func newChangeCommand(name, flag string, verb mover.Verb, short string) *cobra.C
 		// Off by default, since those files may be all of the app's data. It lets the move go ahead, so use it when you know that they can
 		// be lost. No gain was measured. See journal/wrong-state.md.
 		cmd.Flags().BoolVar(&request.Force, "force", false,
-			"move even if that erases data that the app keeps outside its state, or kills a command or a job")
+			"move even if that erases data that the app keeps outside its state, or kills a command, a job or a streamed write")
 	}
 	requireFlags(cmd, flag)
 	return withResult(cmd, printStatus, func(ctx context.Context, client *admin.Client, args []string) (status.Service, error) {

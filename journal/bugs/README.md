@@ -701,6 +701,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A proxy for HTTP stayed at a node that was cut off](a-proxy-for-http-stayed-at-a-cut-off-node.md)
 - [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md)
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md)
+- [A move stopped a streamed write that had changed no file for a while](a-move-stopped-a-silent-streamed-write.md)
 - [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md)
 - [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md)
 - [`check --write` makes a read `static` that it has seen change](check-makes-a-read-static-that-it-saw-change.md)

@@ -18,3 +18,5 @@ then holds up a move for five minutes (P41). The two make the same calls until t
 **Cost.** In a service with other writes, a subscription by `POST` can delay a move until it is five minutes old.
 
 **Tests.** `TestAMoveWaitsForAStreamedWriteWhileFilesChange`, `TestAMoveWaitsForAStreamedWriteThatFallsOverdueInItsDrain`.
+
+**Later.** [That cure was kept](a-move-stopped-a-silent-streamed-write.md), and the test of changing files deleted.

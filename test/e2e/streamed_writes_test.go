@@ -47,7 +47,7 @@ func TestAWriteAnsweredWithEventsThatAMoveStopsHalfWayIsInDoubt(t *testing.T) {
 			head, err := http.DefaultTransport.RoundTrip(request)
 			s.Cluster.Must(err)
 			defer head.Body.Close()
-			s.Cluster.Run("move", s.Name, "--primary", "newyork")
+			s.Cluster.Run("move", s.Name, "--primary", "newyork", "--force")
 			if _, err := io.ReadAll(head.Body); err == nil {
 				t.Error("the answer looks whole")
 			}

@@ -253,3 +253,41 @@ func TestAMoveThatOverlappingWritesDelayRefusesNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyForceStopsAStreamedWriteThatOutlastsTheWaitForIt(t *testing.T) {
+	t.Parallel()
+	commands := map[string]func(c *polled, force bool) error{
+		"move": func(c *polled, force bool) error {
+			request := mover.Request{Verb: mover.MovePrimary, Site: c.backup.Site, Force: force}
+			return c.backup.operator.Change(c.t.Context(), serviceName, request, func(operator.Progress) {})
+		},
+		"deploy": func(c *polled, force bool) error {
+			next := c.spec
+			next.Env = map[string]string{"NUMBER": "2"}
+			code := &release.Code{Spec: next, ImageDigest: "sha256:0"}
+			request := release.Request{ID: fmt.Sprint(force), Code: code, Unrehearsed: true, Forced: force}
+			_, err := c.backup.operator.Deploy(c.t.Context(), serviceName, request, func(operator.Progress) {})
+			return err
+		},
+	}
+	for name, command := range commands {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newPolledWith(t, "")
+				whole := c.begin(http.MethodPost, importPath, time.Hour)
+				err := command(c, false)
+				saysWhy := c.count("plan-abandoned") == 1 || strings.Contains(fmt.Sprint(err), "--force")
+				if err == nil || !saysWhy {
+					t.Errorf("without force: %v", err)
+				}
+				if len(whole) > 0 || !c.tryToBook(c.backup, "meanwhile") {
+					t.Fatal("the import was stopped, or other writes are")
+				}
+				testkit.Check(t, command(c, true))
+				if <-whole {
+					t.Error("the import looks whole")
+				}
+			})
+		})
+	}
+}

@@ -59,7 +59,8 @@ type Plan struct {
 	Drop id.Node `json:"drop,omitempty"`
 	// Primary is to become the primary, once it has a copy.
 	Primary id.Node `json:"primary,omitempty"`
-	// Forced moves the primary in spite of [Group.DataAtRisk], and without waiting for commands or scheduled jobs.
+	// Forced moves the primary in spite of [Group.DataAtRisk], and without waiting for commands, scheduled jobs or
+	// streamed writes that are overdue.
 	Forced bool `json:"forced,omitempty"`
 	// Reason is the planner's. It is empty if an operator asked.
 	Reason string `json:"reason,omitempty"`

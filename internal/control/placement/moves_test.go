@@ -50,6 +50,16 @@ func TestAMoveWaitsForAScheduledJob(t *testing.T) {
 	w.expect(strongCrowd, placement.Move, "b1")
 }
 
+func TestAMoveWaitsForAStreamedWrite(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.MaxCopies, w.StreamsWrite = 2, true
+	if step, _ := w.run(strongCrowd, 10*time.Minute); step.Kind == placement.Move {
+		t.Fatal(step)
+	}
+	w.StreamsWrite = false
+	w.expect(strongCrowd, placement.Move, "b1")
+}
+
 func TestAPinWaitsForAScheduledJob(t *testing.T) {
 	w := newWorld(t, "a1", "b1")
 	w.planner.Memory.Orders.Pin, w.RunsJob = "b1", true

@@ -23,6 +23,8 @@ type Restart struct {
 	Streams, Queued int
 	// RunsJob is set while a command or a scheduled job is running. A move would kill it, and nothing runs it again.
 	RunsJob bool
+	// StreamsWrite is set while a write has streamed its response for longer than the request timeout.
+	StreamsWrite bool
 	// CPUs is how many processors it has lately kept busy.
 	CPUs float64
 }
@@ -42,6 +44,8 @@ func (r Restart) whyNotFor(gain float64) string {
 	switch {
 	case r.RunsJob:
 		return "a command or a scheduled job is running"
+	case r.StreamsWrite:
+		return "a write is streaming its response"
 	case gain > oneClient:
 	case r.Start+r.Stop >= slowRestart:
 		return "too few clients would gain to restart an app that is slow to start or stop"

@@ -97,7 +97,7 @@ func (l *Leader) HandOver(ctx, patience context.Context, to id.Node, swap driver
 		ctx = l.ctx // the caller's deadline does not allow for that
 	}
 	return l.inTurn(ctx, lifecycle.HandOver, func() error {
-		return l.handOver(ctx, patience, handover{to, swap, why, drainTimeout, sparesJobs})
+		return l.handOver(ctx, patience, handover{to, swap, why, drainTimeout, sparesJobs, l.movePolicy(to)})
 	})
 }
 
@@ -108,11 +108,11 @@ func (l *Leader) StepDown(ctx, patience context.Context, why error, fits func(id
 	return l.stepDown(ctx, patience, handover{why: why.Error()}, fits)
 }
 
-// Retreat is StepDown for a primary that can still serve. It gives way to a command or a scheduled job.
+// Retreat is StepDown for a primary that can still serve. It gives way to a command, a scheduled job or a write.
 func (l *Leader) Retreat(ctx, patience context.Context, why error, fits func(id.Node) bool) error {
 	patience, stop := notify.Either(patience, l.cfg.Shutdown.begun)
 	defer stop()
-	return l.stepDown(ctx, patience, handover{why: why.Error(), sparesJobs: true}, fits)
+	return l.stepDown(ctx, patience, handover{why: why.Error(), sparesJobs: true, policy: drain.SpareWrites}, fits)
 }
 
 func (l *Leader) stepDown(ctx, patience context.Context, h handover, fits func(id.Node) bool) (err error) {
@@ -171,6 +171,7 @@ type handover struct {
 	drainTimeout time.Duration
 	// sparesJobs has it give way to a command or a scheduled job that begins before the primary is drained.
 	sparesJobs bool
+	policy     drain.Policy
 }
 
 // handOver is the body of a handover. The log is the fence (I10): the group asks the
@@ -182,7 +183,7 @@ func (l *Leader) handOver(ctx, patience context.Context, h handover) error {
 		var resume func()
 		var err error
 		var woundDown bool
-		plan := drain.Plan{Purpose: drain.Handover, Hold: h.drainTimeout, SparesJobs: h.sparesJobs}
+		plan := drain.Plan{Purpose: drain.Handover, Policy: h.policy, Hold: h.drainTimeout, SparesJobs: h.sparesJobs}
 		ctx, resume, err = l.drain(ctx, patience, p, plan)
 		defer func() {
 			switch {
@@ -350,7 +351,8 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	var err error
 	if next != nil {
 		draining, stop := notify.Either(ctx, l.cfg.Shutdown.begun)
-		_, resume, err = l.drain(draining, l.cfg.Shutdown.begun, p, drain.Plan{Purpose: drain.Deploy, Hold: timeout})
+		plan := drain.Plan{Purpose: drain.Deploy, Policy: deployPolicy(next.Release), Hold: timeout}
+		_, resume, err = l.drain(draining, l.cfg.Shutdown.begun, p, plan)
 		stop()
 	} else if p.IsBusy() { // Sleep can wait.
 		return ErrUndrained

@@ -52,7 +52,7 @@ func (p *Primary) Drain(ctx context.Context, order DrainOrder) (_ context.Contex
 		step := course.Next(p.now(), drain.Facts{
 			Err: err, Waited: waited, OutOfPatience: order.Patience.Err() != nil,
 			Ended: order.Term.Err() != nil || p.Err() != nil, NodeStopping: order.NodeStopping.Err() != nil,
-			Busy: p.IsBusy(), Overdue: p.drains.hasOverdue(), RunsJob: p.RunsJob(), SlowestWrite: p.SlowestWrite(),
+			Busy: p.IsBusy(), Late: p.LateWrites(), RunsJob: p.RunsJob(), SlowestWrite: p.SlowestWrite(),
 		})
 		if step.Unhurried {
 			ctx = order.Term
@@ -81,11 +81,21 @@ func (p *Primary) Drain(ctx context.Context, order DrainOrder) (_ context.Contex
 // IsBusy reports whether a drain would first have to wait for long writes, or for the app's start.
 func (p *Primary) IsBusy() bool { return p.drains.longWrites() > 0 || p.TooEarlyToFinish() }
 
+// LateWrites counts those that have streamed their responses for longer than the request timeout.
+func (p *Primary) LateWrites() (late drain.Late) {
+	p.drains.tell(func() { late = p.drains.writes.Late() })
+	return late
+}
+
 func (p *Primary) awaitWrites(order DrainOrder) (waited bool) {
 	waiting, stop := notify.Either(order.Patience, order.Term)
 	defer stop()
+	awaitLong := p.drains.awaitLong
+	if order.Policy == drain.StopOverdue {
+		awaitLong = p.drains.awaitUntilOverdue
+	}
 	waited = p.AwaitStart(waiting)
-	waited = p.drains.awaitLong(waiting) || waited
+	waited = awaitLong(waiting) || waited
 	if order.NodeStopping.Err() != nil { // A move can be tried again later, but a stop would kill a slow write.
 		waiting, stop := notify.Either(waiting, order.Halfway)
 		defer stop()
@@ -145,7 +155,18 @@ func (d *drainer) is(condition func() bool) bool {
 
 func (d *drainer) isDraining() bool { return d.holding.Load() > 0 }
 
-func (d *drainer) hasOverdue() bool { return d.is(d.writes.HasOverdue) }
+func (d *drainer) hasOverdue() bool {
+	return d.is(func() bool { return d.writes.Late()[drain.Overdue] > 0 })
+}
+
+// beginLate is [drain.Writes.BeginLate].
+func (d *drainer) beginLate(kind drain.Lateness) (end func()) {
+	d.tell(func() { d.writes.BeginLate(kind) })
+	return func() {
+		d.tell(func() { d.writes.EndLate(kind) })
+		d.commits.progress.Broadcast()
+	}
+}
 
 func (d *drainer) longWrites() (count int) {
 	d.tell(func() { count = d.writes.Long() })

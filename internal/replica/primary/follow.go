@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 )
@@ -28,15 +29,16 @@ type followedWrite struct {
 	settling    sync.Once
 	settled     context.Context
 	markSettled context.CancelFunc
-	// hasLeft is closed once the response's end may go to the client.
-	hasLeft chan struct{}
+	// ended is closed once the response has, and hasLeft once that end may go to the client.
+	ended, hasLeft chan struct{}
 }
 
 // followWrite takes over a response's stream, and returns the end for its client.
 func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, response *exchange.Answer) stream.Conn {
 	w := &followedWrite{
 		attempt: a, timeout: req.Timeout(p.cfg.Spec.Limits.RequestTimeout),
-		head: exchange.Answer{Status: response.Status, Header: response.Header.Clone()}, hasLeft: make(chan struct{}),
+		head:  exchange.Answer{Status: response.Status, Header: response.Header.Clone()},
+		ended: make(chan struct{}), hasLeft: make(chan struct{}),
 	}
 	w.settled, w.markSettled = context.WithCancel(current.streams)
 	untilOverdue := a.began + w.timeout - p.now()
@@ -53,16 +55,14 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, r
 		endWork = p.viewer.linger()
 	}
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
-	changesBefore := p.cfg.Mount.Changes()
+	over, markOver := context.WithCancel(current.streams)
 	overdue := time.AfterFunc(untilOverdue, func() {
 		if !app.AllowsLongWrites(p.cfg.Spec) {
 			w.settle(ledger.Record{State: ledger.Running})
-		} else if !isSubscription {
-			p.followOverdue(w, changesBefore)
 		}
+		w.followLate(over, isSubscription)
 		releaseDrain()
 	})
-	over, markOver := context.WithCancel(current.streams)
 	limit := time.AfterFunc(untilLimit, func() { w.settle(ledger.Record{State: ledger.Running}); markOver() })
 
 	fromApp, toClient := io.Pipe()
@@ -77,6 +77,7 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, r
 		endWork()
 		p.commits.wantCut(backgroundDelay) // It may have been settled long ago.
 		w.settle(record)                   // before the end is passed on, so that it waits for this record's cut
+		close(w.ended)
 		markOver()
 		_ = toClient.CloseWithError(rest.err)
 		// The end must leave before a drain is over, or a whole response would look broken.
@@ -86,23 +87,25 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, r
 	return &followedConn{Conn: response.Stream, fromApp: fromApp, over: over, markPassedOn: markPassedOn}
 }
 
-// followOverdue has [drainer.awaitLong] wait for a write until it is settled, or until no file has changed for
-// a whole request timeout. Without that test, each idle subscription by POST would hold up a move for minutes.
-func (p *Primary) followOverdue(w *followedWrite, changes uint64) {
-	p.drains.tell(p.drains.writes.BeginOverdue)
+// followLate keeps drains told of a write that is overdue, until its end has left. over ends at its limit.
+func (w *followedWrite) followLate(over context.Context, isSubscription bool) {
+	kind := drain.Overdue
+	if isSubscription {
+		kind = drain.Subscription
+	}
+	end := w.p.drains.beginLate(kind)
 	go func() {
-		defer p.commits.progress.Broadcast()
-		defer p.drains.tell(p.drains.writes.EndOverdue)
-		for isAtWork := true; isAtWork; {
-			before := changes
-			changes = p.cfg.Mount.Changes()
-			isAtWork = changes != before && notify.Sleep(w.settled, w.timeout)
+		<-over.Done()
+		if kind == drain.Overdue && !notify.Closed(w.ended) {
+			endOverdue := end
+			end = w.p.drains.beginLate(drain.Endless)
+			endOverdue()
 		}
-		if w.settled.Err() != nil {
-			brief, cancel := context.WithTimeout(p.ctx, lastCommitTimeout)
-			defer cancel()
-			notify.Await(brief, w.hasLeft)
-		}
+		defer end()
+		<-w.ended
+		brief, cancel := context.WithTimeout(w.p.ctx, lastCommitTimeout)
+		defer cancel()
+		notify.Await(brief, w.hasLeft)
 	}()
 }
 

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -8,7 +9,8 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -78,31 +80,8 @@ func TestNoReaderIsShownHalfOfAGetThatSendsEventsPastItsTimeout(t *testing.T) {
 	})
 }
 
-func TestAMoveWaitsForAStreamedWriteWhileFilesChange(t *testing.T) {
-	for _, isAtWork := range []bool{true, false} {
-		withRig(t, func(r *rig) {
-			s, awaited := r.subscribe(r.post("a", "/progress")), make(chan struct{})
-			go func() { r.primary.drains.awaitLong(r.t.Context()); close(awaited) }()
-			for range 6 {
-				if <-time.After(20 * time.Second); isAtWork {
-					r.changes.Add(1)
-				}
-			}
-			if r.expect(r.post("b", "/"), "2"); notify.Closed(awaited) == isAtWork {
-				r.t.Errorf("after two minutes, that the write is at work is %v, and so is that the wait is over", isAtWork)
-			}
-			testkit.Check(r.t, s.app.Close())
-			s.expect("end")
-			<-awaited
-		})
-	}
-}
-
 // The write is busy with something other than its files, as with a call to another system.
 func TestAMoveWaitsForAStreamedWriteThatChangesNoFileForAWhile(t *testing.T) {
-	if testkit.KnownBug(t, "the move would stop it") {
-		return
-	}
 	withRig(t, func(r *rig) {
 		s, began := r.subscribe(r.post("a", "/progress")), time.Now()
 		finish := time.AfterFunc(2*time.Minute, func() { _ = s.app.Close() })
@@ -155,6 +134,42 @@ func TestReadersGiveWayToThePrimaryBesideASubscriptionOnAWriteRoute(t *testing.T
 			r.expect(r.post("b", "/"), "2")
 			r.expectShown(toNone)
 			r.expectReminder()
+		})
+	}
+}
+
+func TestOnlyADrainThatMayStopAStreamedWriteSucceedsBesideIt(t *testing.T) {
+	const timeout, limit = 30 * time.Second, app.LongestWrite
+	for _, c := range []struct {
+		method string
+		policy drain.Policy
+		want   error
+		after  time.Duration
+	}{
+		{http.MethodPost, drain.SpareWrites, drain.ErrStillWriting, limit},
+		{http.MethodPost, drain.SpareAll, drain.ErrStillWriting, limit},
+		{http.MethodPost, drain.AwaitOverdue, nil, limit},
+		{http.MethodPost, drain.StopOverdue, nil, timeout},
+		{http.MethodGet, drain.SpareWrites, nil, timeout},
+		{http.MethodGet, drain.SpareAll, drain.ErrStillWriting, timeout},
+	} {
+		withRig(t, func(r *rig) {
+			ctx, began := r.t.Context(), time.Now()
+			s := r.subscribe(r.sendKeyed("a", c.method, "/stream"))
+			move := func() error {
+				plan := drain.Plan{Purpose: drain.Handover, Policy: c.policy, Hold: drain.LongestHold}
+				_, resume, err := r.primary.Drain(ctx, DrainOrder{plan, ctx, ctx, ctx, ctx})
+				resume()
+				return err
+			}
+			other := time.AfterFunc(c.after-time.Second, func() { r.expect(r.post("b", "/"), "2") })
+			if err := move(); !errors.Is(err, c.want) || other.Stop() || time.Since(began) > c.after+time.Second {
+				t.Errorf("%+v: after %v, got %v", c, time.Since(began), err)
+			}
+			testkit.Check(r.t, s.app.Close())
+			s.expect("end")
+			<-time.After(aMoment)
+			testkit.Check(r.t, move())
 		})
 	}
 }

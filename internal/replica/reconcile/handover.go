@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 )
 
 var errCutOff = errors.New("it reaches sites that this node cannot, and the group needs them")
@@ -94,7 +95,7 @@ func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) err
 		if p == nil {
 			continue
 		}
-		awaitsJob := p.RunsJob() && r.cfg.Leader.SparesJobs(to)
+		awaitsJob := (p.RunsJob() || p.LateWrites()[drain.Overdue] > 0) && r.cfg.Leader.SparesJobs(to)
 		if p.Stats().LongWrites == 0 && !p.TooEarlyToFinish() && !awaitsJob {
 			continue
 		}

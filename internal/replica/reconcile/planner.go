@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -217,7 +218,7 @@ func (r *Reconciler) restart() placement.Restart {
 	}
 	if p := r.cfg.Leader.Primary(); p != nil {
 		restart.Streams, restart.Queued = p.Streams()+p.Connections(), p.Stats().Queued
-		restart.RunsJob = p.RunsJob()
+		restart.RunsJob, restart.StreamsWrite = p.RunsJob(), p.LateWrites() != drain.Late{}
 	}
 	return restart
 }

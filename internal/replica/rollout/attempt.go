@@ -17,6 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
@@ -100,7 +101,7 @@ func (r *Rollout) attempt(pending release.Release) error {
 	}
 	early := r.warmUp(pending)
 	r.enter("starting the new release", "release-switching", pending)
-	if err := r.switchTo(pending, succession); err != nil && early {
+	if err := r.switchTo(pending, succession); err != nil && early && !errors.Is(err, drain.ErrStillWriting) {
 		// The wait may be at fault, so the next attempt has none.
 		r.cfg.Store.Standby.StandDown()
 		return errors.New("after an early start: " + err.Error())
@@ -206,7 +207,11 @@ func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succes
 	trial.Check = func(head *volume.View, mount capture.Stats) error { return r.checkRoom(pending, head, mount) }
 	// The last attempt to drain waits for as long as an ordinary write may take.
 	for _, timeout := range append(leader.DrainTimeouts[:], r.history().Current().Spec.Limits.RequestTimeout+commitTimeout) {
-		if err = r.cfg.Leader.Replace(r.ctx, trial, timeout); !errors.Is(err, leader.ErrUndrained) {
+		err = r.cfg.Leader.Replace(r.ctx, trial, timeout)
+		if errors.Is(err, drain.ErrStillWriting) {
+			return &operator.AppError{Err: err}
+		}
+		if !errors.Is(err, leader.ErrUndrained) {
 			break
 		}
 		if p := r.cfg.Leader.Primary(); p != nil {

@@ -7,6 +7,7 @@ package drain
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/primary/admit/lane"
@@ -27,6 +28,9 @@ var (
 	ErrUndrained = errors.New("the running writes did not finish")
 	// ErrGaveWay is the same, for a drain that could have waited longer.
 	ErrGaveWay = errors.New("something more urgent cannot wait for the app's start or its long writes")
+	// ErrStillWriting is an ErrUndrained that another try would soon meet again.
+	ErrStillWriting = fmt.Errorf("%w: one is still streaming its response, and may be half done; "+
+		"try again when it has ended, or with --force, which stops it", ErrUndrained)
 )
 
 // Purpose is what a drain is for.
@@ -46,9 +50,25 @@ const (
 	Stop
 )
 
+// Policy says what becomes of a write that streams its response for longer than the request timeout.
+// Nothing shows whether it is idle or half done.
+type Policy int
+
+const (
+	// AwaitOverdue waits for it for as long as any write may take, and then stops it.
+	AwaitOverdue Policy = iota
+	// StopOverdue does not wait.
+	StopOverdue
+	// SpareWrites waits, and then gives up the drain. It stops a [Subscription], whose client will open it again.
+	SpareWrites
+	// SpareAll gives way to that too. It is for a move that nobody has ordered.
+	SpareAll
+)
+
 // Plan describes one drain.
 type Plan struct {
 	Purpose Purpose
+	Policy  Policy
 	// Hold is how long new writes are held at a time. It is longer for an app whose writes are known to be slower.
 	Hold time.Duration
 	// SparesJobs has it give way to a command or a scheduled job that is running once the primary is drained.
@@ -97,8 +117,8 @@ type Facts struct {
 	NodeStopping bool
 	// Busy says that a write is long, or that an app with a stop_grace is starting.
 	Busy bool
-	// Overdue says that a write for which no Hold waits any longer seems to be still at work.
-	Overdue      bool
+	// Late has the writes for which no Hold waits any longer.
+	Late         Late
 	RunsJob      bool
 	SlowestWrite time.Duration
 }
@@ -139,12 +159,18 @@ func (d *Drain) Next(now time.Duration, f Facts) Step {
 		if d.plan.Purpose == Pause {
 			return d.hold(f)
 		}
+		if d.mustSpare(now, f) {
+			return d.spare(f)
+		}
 		d.state = waitingOpen
 		return Step{Kind: AwaitWrites}
 	case waitingOpen:
 		if f.mustGiveWay() {
 			d.err = ErrGaveWay
 			return d.conclude(f)
+		}
+		if d.mustSpare(now, f) {
+			return d.spare(f)
 		}
 		return d.hold(f)
 	case holding:
@@ -193,10 +219,31 @@ func (d *Drain) awaitCommits() Step {
 
 // afterHold goes back for a write that has fallen overdue meanwhile, and waits for it with the gate open again.
 func (d *Drain) afterHold(now time.Duration, f Facts) Step {
-	canWait := !f.OutOfPatience && !f.Ended && now <= d.deadline
-	if d.plan.Purpose != Pause && f.Overdue && canWait {
+	switch {
+	case d.plan.Purpose == Pause:
+	case d.mustSpare(now, f):
+		return d.spare(f)
+	case f.Late[Overdue] > 0 && d.plan.Policy != StopOverdue && d.canWait(now, f):
 		d.state = reopening
 		return Step{Kind: Reopen}
+	}
+	return d.conclude(f)
+}
+
+func (d *Drain) canWait(now time.Duration, f Facts) bool {
+	return !f.OutOfPatience && !f.Ended && now < d.deadline
+}
+
+// mustSpare reports whether there is a write that the drain may neither stop nor wait for.
+func (d *Drain) mustSpare(now time.Duration, f Facts) bool {
+	hasWrite := f.Late[Endless] > 0 || f.Late[Overdue] > 0 && !d.canWait(now, f)
+	return d.plan.Policy == SpareWrites && hasWrite || d.plan.Policy == SpareAll && f.Late != Late{}
+}
+
+func (d *Drain) spare(f Facts) Step {
+	d.err = ErrStillWriting
+	if f.OutOfPatience {
+		d.err = ErrGaveWay
 	}
 	return d.conclude(f)
 }

@@ -18,6 +18,9 @@ func TestEveryDrainEndsAndSucceedsOnlyAtRest(t *testing.T) {
 		flip := func() bool { return rng.IntN(2) == 0 }
 		plan := Plan{Purpose: Purpose(seed % 4), Hold: 2 * time.Second, LongestWrite: time.Minute}
 		plan.SparesJobs = plan.Purpose == Handover && flip()
+		if plan.Purpose == Deploy || plan.Purpose == Handover {
+			plan.Policy = Policy(rng.IntN(4))
+		}
 		d, longWrites := Begin(0, plan), rng.IntN(5)
 		var now time.Duration
 		var f Facts
@@ -27,7 +30,8 @@ func TestEveryDrainEndsAndSucceedsOnlyAtRest(t *testing.T) {
 		fail := func(why string) { t.Fatalf("seed %d, %+v, steps %v: %s", seed, plan, taken, why) }
 		for step.Kind != Done {
 			f.OutOfPatience, f.NodeStopping = f.OutOfPatience || rng.IntN(8) == 0, f.NodeStopping || rng.IntN(8) == 0
-			f.Busy, f.Overdue, f.RunsJob = flip(), rng.IntN(10) > 0, flip()
+			f.Busy, f.RunsJob = flip(), flip()
+			f.Late = Late{Overdue: rng.IntN(4), Endless: rng.IntN(10) / 9, Subscription: rng.IntN(2)}
 			f.SlowestWrite = time.Duration(rng.IntN(20)) * time.Second
 			step = d.Next(now, f)
 			taken, now, f.Err, f.Waited = append(taken, step.Kind), now+time.Second, nil, false
@@ -59,6 +63,12 @@ func TestEveryDrainEndsAndSucceedsOnlyAtRest(t *testing.T) {
 		switch succeeded := step.Err == nil; {
 		case succeeded && !atRest:
 			fail("it has succeeded beside running writes")
+		case succeeded && !f.NodeStopping && plan.Policy == SpareAll && f.Late != Late{}:
+			fail("a move that nobody has ordered stops a stream on a write route")
+		case succeeded && !f.NodeStopping && plan.Policy == SpareWrites && f.Late[Overdue]+f.Late[Endless] > 0:
+			fail("it stops a write half way")
+		case plan.Policy < SpareWrites && errors.Is(step.Err, ErrStillWriting):
+			fail("it spares a write that it must stop")
 		case succeeded && plan.Purpose == Stop && !committed:
 			fail("the node may stop before the last cut has committed")
 		case plan.Purpose == Stop && errors.Is(step.Err, ErrGaveWay):

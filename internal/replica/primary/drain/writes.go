@@ -15,14 +15,28 @@ type Write struct {
 	streams bool
 }
 
+// Lateness is the kind of a write that has streamed its response for longer than the request timeout.
+type Lateness int
+
+const (
+	// Overdue is within the time that any write may take, and Endless past it.
+	Overdue Lateness = iota
+	Endless
+	// Subscription is a GET that is answered with events, and so is not meant to end.
+	Subscription
+)
+
+// Late counts the writes of each [Lateness].
+type Late [Subscription + 1]int
+
 // Writes follows those that a drain may have to wait for. The zero value has none.
 type Writes struct {
 	// running has those that the app has been given, until it has answered them or begun to.
 	running set
 	// long has those that are streaming their responses or look like long polls, until no hold need wait for them.
 	long set
-	// overdue counts those that have outlasted that, and seem to be still at work.
-	overdue int
+	// late counts those that have outlasted that.
+	late Late
 	// awaitedPaths has the paths of the long writes that are being waited for, or is nil.
 	awaitedPaths map[string]bool
 }
@@ -63,14 +77,14 @@ func (ws *Writes) BeginStream(w *Write) {
 // EndStream notes that a write's stream has ended, or is overdue.
 func (ws *Writes) EndStream(w *Write) { delete(ws.long, w) }
 
-// BeginOverdue counts a write that is overdue and still at work, until [Writes.EndOverdue].
-func (ws *Writes) BeginOverdue() { ws.overdue++ }
+// BeginLate counts a write as late, until [Writes.EndLate].
+func (ws *Writes) BeginLate(kind Lateness) { ws.late[kind]++ }
 
-// EndOverdue undoes one call of BeginOverdue.
-func (ws *Writes) EndOverdue() { ws.overdue-- }
+// EndLate undoes one call of BeginLate.
+func (ws *Writes) EndLate(kind Lateness) { ws.late[kind]-- }
 
-// HasOverdue reports whether there is such a write.
-func (ws *Writes) HasOverdue() bool { return ws.overdue > 0 }
+// Late returns how many are late.
+func (ws *Writes) Late() Late { return ws.late }
 
 // Long returns how many are long.
 func (ws *Writes) Long() int { return len(ws.long) }
