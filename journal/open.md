@@ -53,8 +53,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
-- **A key does not outlast the app's 401 beside another write, nor redirects that return to a URL:** `TestAKeyOutlastsAChallengeBesideAnotherWrite`, `TestAChainOfRedirectsMayReturnToAURL`.
-  [Any cure could run a write twice](bugs/a-challenge-used-a-key-up.md).
+- **A key does not outlast redirects that return to a URL [by way of a read](bugs/a-chain-of-redirects-that-returned-looped.md):** `TestAChainOfRedirectsMayReturnToAURLByWayOfARead`.
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).

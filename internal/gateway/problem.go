@@ -70,7 +70,10 @@ func settled(code exchange.Code, key string) *problem {
 	case exchange.KeyReused:
 		p = newProblem(http.StatusUnprocessableEntity, code,
 			"The Idempotency-Key belongs to a different request or caller, so this one did not run. A new request needs a key of its own. "+
-				"If this is a retry whose body or credentials have changed, or it follows a redirect, the first request may have run: send it as it first was, or read the state.")
+				"If this is a retry whose body or credentials have changed, or it follows a redirect, "+
+				"the first request may have run: send it as it first was, or read the state. "+
+				"If it answers the app's 401, the first may have had an effect too. Unless it has, send this one again with a "+
+				"new key, and from now on send Authorization with the first attempt.")
 	case exchange.CallerChanged:
 		p = newProblem(http.StatusConflict, code,
 			"The same request has come before with this key and other cookies or headers, and may have run. "+

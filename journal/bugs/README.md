@@ -697,7 +697,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`check` passed what it had not compared](check-passed-what-it-had-not-compared.md)
 - [`check` did not try three things that a spec vouches for](check-did-not-try-all-that-was-vouched-for.md)
 - [The API took routes that cannot match](the-api-took-routes-that-cannot-match.md)
-- [A chain of redirects that came back to a URL looped for ever (open)](a-chain-of-redirects-that-returned-looped.md)
+- [A chain of redirects that came back to a URL looped for ever](a-chain-of-redirects-that-returned-looped.md)
 - [A proxy for HTTP stayed at a node that was cut off](a-proxy-for-http-stayed-at-a-cut-off-node.md)
 - [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md)
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md)

@@ -1,4 +1,4 @@
-# A chain of redirects that came back to a URL looped for ever (open)
+# A chain of redirects that came back to a URL looped for ever
 
 **How it showed.** `curl -L` with an `Idempotency-Key` gave up after 20 redirects, though its write had run. Without the key it got 200 after three.
 
@@ -14,9 +14,16 @@
 **Cause.** `Primary.write` in `internal/replica/primary/redirect.go` replays the first hop whose fingerprint matches. So the second `GET /receipt` is taken for a retry of the first, and gets its saved 302.
 By reading, a detour that sets a cookie, as a login does, ends in 409 `caller-changed`.
 
-**Why it is open.** A client that retries the whole chain sends the same request at the same point, so to run it could run a write twice.
+**Why it is hard.** A client that retries the whole chain sends the same request at the same point, so to run it could run a write twice.
 
 **Tried.** A request became a new hop if the chain's last saved redirect led to it. The test below passed. But a client that had lost that redirect and began
 its chain again then had its first write run twice, so it was not kept.
 
-**Test.** `TestAChainOfRedirectsMayReturnToAURL`, which is expected to fail.
+**Fix.** The primary works out the request that would follow a redirect. If that matches an earlier hop, it adds the hop's number to the `Location`, and takes it off again for the app.
+A client that begins again is replayed the same chain, numbers included.
+
+**Cost.** A redirect under a client's key costs one more sum of its request. A chain that loops by itself now runs up to 21 times, as it would with no key, and ends in 422.
+
+**What remains.** A read's `Location` gets no number, since a reader serves it with no ledger. Its gateway could add a constant, but only to every such redirect, and a second time round would loop again. That was not built.
+
+**Tests.** `TestAChainOfRedirectsMayReturnToAURL`. `TestAChainOfRedirectsMayReturnToAURLByWayOfARead` is expected to fail.

@@ -21,7 +21,8 @@
 
 The 401 is saved with the mark of a redirect, so a primary of 60fc4d91 finds the second request's record too.
 
-**What remains.** A cut does not say which request changed what, so a challenge beside another write still uses its key up: `TestAKeyOutlastsAChallengeBesideAnotherWrite`. So does one [beside a call](a-challenge-repeats-a-call.md).
+**What remains.** A cut does not say which request changed what, so a challenge beside another write still uses its key up: `TestAChallengeBesideAnotherWriteUsesItsKeyUp`. So does one [beside a call](a-challenge-repeats-a-call.md).
+That is now the rule, since at most once outranks convenience, and the 422 says what to do.
 
 **Cost.** Every primary's mount now counts changes. A challenge under a client's key costs a pass over the app's files, and such a chain runs its reads twice.
 

@@ -24,6 +24,8 @@ type attempt struct {
 	// steps has room for one, since the pipeline tells no other before that one is done.
 	steps                    chan commit.Step
 	arrived, began, finished time.Duration
+	// earlierHops has the requests that have had its key before it, in a chain of redirects.
+	earlierHops []ledger.Fingerprint
 	// drained is what drains know of a write.
 	drained drain.Write
 }

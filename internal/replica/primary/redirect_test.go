@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 func (r *rig) sendKeyed(key, method, uri string) *call {
@@ -178,28 +180,93 @@ func TestAKeyOutlivesItsLastHop(t *testing.T) {
 	})
 }
 
-func TestAKeyOutlastsAChallengeBesideAnotherWrite(t *testing.T) {
-	if testkit.KnownBug(t, `"key-reused".*want "2"`) {
-		return
-	}
+// A cut does not say which request changed a file, so the first may have had an effect.
+func TestAChallengeBesideAnotherWriteUsesItsKeyUp(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.expect(r.get(), "0")
 		r.cachedChanges.Add(1) // by the other
 		r.expect(r.sendKeyed("a", "POST", "/guarded"), "")
 		again := keyedWrite("a", http.Header{"Authorization": {"ada"}})
 		again.Method, again.URI = "POST", "/guarded"
+		r.expect(r.send(r.t.Context(), again), "key-reused")
+		r.expect(r.get(), "1")
+		again.Key = "b" // as the refusal advises
 		r.expect(r.send(r.t.Context(), again), "2")
 	})
 }
 
-// Nothing tells the second request for /there from a retry of the first.
+// expectRedirect sends a request with the key a, and expects its outcome and its Location.
+func (r *rig) expectRedirect(method, uri, outcome, location string) {
+	r.t.Helper()
+	sent := r.sendKeyed("a", method, uri)
+	r.expect(sent, outcome)
+	if sent.response == nil || sent.response.Header.Get("Location") != location {
+		r.t.Fatalf("%s gives %+v, and not the Location %s", uri, sent.response, location)
+	}
+}
+
+// The app redirects only from these very URLs, so it has not seen the numbers.
 func TestAChainOfRedirectsMayReturnToAURL(t *testing.T) {
+	withRig(t, func(r *rig) {
+		chain := []string{"/there", "/back", "/there?driftwell-hop=2", "/back?driftwell-hop=3", "/there?driftwell-hop=4"}
+		for _, outcome := range []string{"", "replayed "} { // Its client begins again, and nothing runs twice.
+			for i, location := range chain[1:] {
+				r.expectRedirect("GET", chain[i], outcome, location)
+			}
+			r.expect(r.sendKeyed("a", "GET", "/there?driftwell-hop=9"), "key-reused")
+			r.failOver()
+			r.expect(r.get(), "4")
+		}
+	})
+}
+
+func TestARedirectToItselfEndsAtTheLimitOnHops(t *testing.T) {
+	withRig(t, func(r *rig) {
+		uri := "/again"
+		for hop := 1; hop <= maxHops+1; hop++ {
+			next := "/again?driftwell-hop=" + strconv.Itoa(hop)
+			r.expectRedirect("POST", uri, "", next+"#end")
+			uri = next
+		}
+		r.expect(r.sendKeyed("a", "POST", uri), "key-reused")
+	})
+}
+
+func TestNoHopIsNumberedUnderAGatewaysKeyOrBeforeTheUpgradeHasFinished(t *testing.T) {
+	withRig(t, func(r *rig) {
+		keyless := r.sendKeyed(exchange.OwnKey(r.service.Incarnation, 0), "POST", "/again")
+		r.expect(keyless, "")
+		if location := keyless.response.Header.Get("Location"); location != "#end" {
+			t.Errorf("a client with no key is sent to %s", location)
+		}
+		r.gate = version.NewGate(version.Oldest)
+		r.failOver()
+		r.expectRedirect("POST", "/again", "", "#end")
+	})
+}
+
+func TestOnlyAHopsNumberIsHiddenFromTheApp(t *testing.T) {
+	for uri, want := range map[string]string{
+		"/a?driftwell-hop=2": "/a", "/a?b=c&driftwell-hop=21": "/a?b=c", "/a?&driftwell-hop=2": "/a?",
+		"/a&driftwell-hop=2": "", "/a?b=driftwell-hop=2": "", "/a?driftwell-hop=2&b": "", "/a?driftwell-hop=": "",
+	} {
+		if got := withoutHopNumber(&exchange.Request{URI: uri}).URI; got != cmp.Or(want, uri) {
+			t.Errorf("the app sees %s as %s", uri, got)
+		}
+	}
+}
+
+// The read's Location passes no primary's ledger, so it has no number.
+func TestAChainOfRedirectsMayReturnToAURLByWayOfARead(t *testing.T) {
 	if testkit.KnownBug(t, `"replayed .*want ""`) {
 		return
 	}
 	withRig(t, func(r *rig) {
-		for _, uri := range []string{"/there", "/back", "/there"} {
-			r.expect(r.sendKeyed("a", "GET", uri), "")
-		}
+		r.reads = []spec.Read{{Match: "GET /back"}}
+		r.failOver()
+		r.expectRedirect("GET", "/there", "", "/back")
+		read := r.send(t.Context(), &exchange.Request{Method: "GET", URI: "/back"})
+		r.expect(read, "")
+		r.expect(r.sendKeyed("a", "GET", read.response.Header.Get("Location")), "")
 	})
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -117,6 +118,7 @@ type rig struct {
 	keyLife time.Duration
 	reads   []spec.Read
 	scratch []string
+	gate    *version.Gate
 }
 
 func newRig(t *testing.T) *rig {
@@ -163,6 +165,7 @@ func (r *rig) failOver() {
 		Last:    entry.Moment{Quiet: !r.unquiet, Locks: r.lastLocks},
 		Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		CallsOnTrial: r.callsOnTrial, TakesOverAtCall: r.takesOverAtCall,
+		Gate: r.gate,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{
@@ -392,6 +395,8 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		locations := map[string]string{"/older": "old", "/old": "/home", "/there": "/back", "/back": "/there"}
 		next := http.Header{"Location": {locations[kind]}}
 		return &exchange.Answer{Status: http.StatusFound, Header: next}, nil
+	case "/again":
+		return &exchange.Answer{Status: http.StatusTemporaryRedirect, Header: http.Header{"Location": {"#end"}}}, nil
 	case "/guarded", "/guarded-too-late":
 		if req.Header["Authorization"] == nil {
 			if kind == "/guarded-too-late" {

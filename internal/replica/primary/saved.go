@@ -12,7 +12,8 @@ import (
 )
 
 // annotate adds to the app's response what a later request with the same key is judged by.
-func (p *Primary) annotate(req *exchange.Request, response *exchange.Answer) {
+func (p *Primary) annotate(a *attempt, req *exchange.Request, response *exchange.Answer) {
+	p.numberLoop(a, req, response)
 	markRedirect(req, response)
 	if !p.cfg.Spec.Idempotency.NamesCaller() {
 		if response.Header == nil {

@@ -31,7 +31,7 @@ func (p *Primary) releaseHead(
 		p.commits.pipeline.BeginStream(now, &a.Attempt)
 	})
 	headAt, hold := p.now(), p.commits.nextHold()
-	p.annotate(req, response)
+	p.annotate(a, req, response)
 	response.Stream = p.followWrite(a, current, req, response)
 	p.gateStream(current, req, response)
 	if err := hold.Wait(context.Background()); err != nil {
