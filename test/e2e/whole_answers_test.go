@@ -67,7 +67,7 @@ func TestAStreamThatAMoveCutsShortDoesNotLookWholeOverHTTP10(t *testing.T) {
 	moveDuringStreams(t, tillSpec())
 }
 
-// A move waits for a write until its deadline, so only here is the write cut short too.
+// A forced move waits for a write until its deadline, so only here is the write cut short too.
 func TestAWriteThatAMoveCutsShortDoesNotLookWholeOverHTTP10(t *testing.T) {
 	t.Parallel()
 	moveDuringStreams(t, tillSpec().With(rig.Spec{"limits": rig.Spec{"request_timeout": "4s"}}))
@@ -80,7 +80,7 @@ func moveDuringStreams(t *testing.T, spec rig.Spec) {
 	for _, request := range []string{"GET /export HTTP/1.1", "GET /export HTTP/1.0", "POST /progress?wait=25s&name=a HTTP/1.0"} {
 		answers[request] = tillOpen(s, "paris-1", request)
 	}
-	c.Run("move", s.Name, "--primary", "rome")
+	c.Run("move", s.Name, "--primary", "rome", "--force")
 	for request, answer := range answers {
 		body, err := io.ReadAll(answer.Body)
 		whole := strings.HasSuffix(string(body), "end\n") || strings.HasSuffix(string(body), "saved\n")
