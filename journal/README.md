@@ -123,6 +123,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Jobs that run once](deploy-jobs.md) | How does a Compose file's seed run at a deploy, and never at a failover? |
 | [Where `check` kills an app](kill-points.md) | How can a trial meet every state that a kill could leave? |
 | [Each new feature, timed](feature-timings.md) | Does each work from the command line, and how long does it take? |
+| [Replicating the whole container](layers.md) | How do files outside `state` survive, and what do readers, standbys and new images do about them? |
 | [A wrong `state`](wrong-state.md) | How is a mistake in a spec noticed before it costs the data? |
 | [Trying an app](trial.md) | What can `driftwell check` find out? |
 | [Many instances](many-instances.md) | What breaks when a node has thousands of members, and how does a small one follow its user? |

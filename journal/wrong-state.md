@@ -1,5 +1,7 @@
 # A wrong `state`
 
+The alarm that this page describes was deleted once [the whole container was replicated](layers.md). The check that a release finds its data remains.
+
 With `state: /dta` for an app that uses `/data`, the deploy succeeded, `status` said redundant, and the first move or
 sleep erased everything. The app's files were in its container's throw-away root.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // namesPerService bounds the names that a tenant can hold by having used them.
@@ -51,6 +52,9 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	declared = declared.WithNamesAtEth0()
 	if err := checkNewKeys(declared, s.Peers.Gate().Allows); err != nil {
 		return declared, "", err
+	}
+	if s.Peers.Gate().Allows(version.Layers) {
+		declared = declared.WithLayers()
 	}
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")

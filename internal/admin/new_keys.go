@@ -24,6 +24,10 @@ func checkNewKeys(declared spec.Spec, allows func(version.Feature) bool) error {
 				"deploy this spec after `driftwell upgrade finish`", key.name)
 		}
 	}
+	if declared.NeedsLayers() && !allows(version.Layers) {
+		return errorf(Conflict, "the previous release needs a `state`, with all `scratch` inside the app's; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
 	return nil
 }
 

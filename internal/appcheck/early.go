@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
@@ -98,11 +99,15 @@ func (t *trial) startEarly(ctx context.Context, wait time.Duration) (shown []*an
 		return nil, err
 	}
 	t.head.Close()
-	waiting, err := capture.NewStandby(filepath.Join(t.cfg.Dir, "standby"), t.volume, capture.Options{Locks: true})
+	options := layout.ForLayers(t.launcher.Spec, capture.Options{Locks: true})
+	waiting, err := capture.NewStandby(filepath.Join(t.cfg.Dir, "standby"), t.volume, options)
 	if err != nil {
 		return nil, err
 	}
-	if t.primary, err = t.launcher.Create(waiting.Dir()); err != nil {
+	launcher := t.launcher
+	launcher.GuardLayer = waiting.MountLayer
+	t.primary, err = launcher.Create(waiting.Dir())
+	if err != nil {
 		return nil, errors.Join(err, waiting.Close())
 	}
 	visit, running := waiting.Expect(t.primary.MayOwnThread), make(chan error, 1)

@@ -12,9 +12,9 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/layers"
 )
 
 // idleWatch is how long an app is left alone, to see whether it writes unasked.
@@ -46,7 +46,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 			t.find(SnapshotReaders, Failed, fmt.Sprintf("As it started, a second instance %s. A reader may change only "+
 				"the files that the spec calls `disposable`, so it would never answer.", atStart[0]))
 		}
-		outside, err := next.Written(statecheck.NamedLikeLog)
+		outside, err := next.Written(layers.NamedLikeLog)
 		if err != nil {
 			return err
 		}
@@ -139,7 +139,7 @@ func (t *trial) reportUnserved() {
 
 // findFileCache looks for what the reads have left outside `state`, given what was there before them.
 func (t *trial) findFileCache(next *successor, before map[string]container.Stamp) error {
-	left, err := next.Written(statecheck.NamedLikeLog)
+	left, err := next.Written(layers.NamedLikeLog)
 	maps.DeleteFunc(left, func(path string, stamp container.Stamp) bool { return stamp == before[path] })
 	if len(left) > 0 {
 		t.find(LiveReaders, Failed, fmt.Sprintf("The sample reads wrote %s. At a live reader that would be a cache which no write reaches.",

@@ -74,7 +74,8 @@ func (s *stage) openRuntime(context.Context) error {
 	}
 	s.closers = append(s.closers, runtime.Close)
 	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec.WithNamesAtEth0(), Spool: spool}
-	s.launcher.Spec.Readers = spec.ReadersLive
+	// Beside a `state`, the root is thrown away, which shows whether a new image would find all of the data.
+	s.launcher.Spec.Readers, s.launcher.Spec.Layered = spec.ReadersLive, !s.cfg.Spec.HasState()
 	s.launcher.HeldFor = s.stepper.heldFor
 	s.launcher.Secrets = map[string]string{}
 	maps.Copy(s.launcher.Secrets, s.cfg.Secrets)
@@ -103,7 +104,7 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 }
 
 func (s *stage) startPrimary(ctx context.Context, syncs *syncTrap) (err error) {
-	options := capture.Options{Locks: true, OnChange: s.stepper.onChange}
+	options := layout.ForLayers(s.launcher.Spec, capture.Options{Locks: true, OnChange: s.stepper.onChange})
 	s.mount, err = capture.New(filepath.Join(s.cfg.Dir, "primary"), s.head, options)
 	if err != nil {
 		return err
@@ -227,7 +228,7 @@ func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string,
 		}
 	}
 	s.successors++
-	options := capture.Options{Follow: true, Disposable: s.cfg.Spec.Disposable}
+	options := layout.ForLayers(s.launcher.Spec, capture.Options{Follow: true, Disposable: s.cfg.Spec.Disposable})
 	if next.mount, err = capture.New(filepath.Join(s.cfg.Dir, fmt.Sprint("successor-", s.successors)), next.view, options); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -29,7 +29,7 @@ const (
 )
 
 // harmless reports whether a file's path shows it to be one that any app may lose, such as a log.
-func harmless(path string) bool { return statecheck.Disposable(path) || statecheck.NamedLikeLog(path) }
+func harmless(path string) bool { return layers.Litter{BesideState: true}.MayStayBehind(path) }
 
 // tryWrites follows each write from its answer to the files, and on to a reader.
 func (t *trial) tryWrites(ctx context.Context) error {

@@ -36,16 +36,12 @@ func newChangeCommand(name, flag string, verb mover.Verb, short string) *cobra.C
 	request := mover.Request{Verb: verb}
 	cmd.Flags().StringVar((*string)(&request.Site), flag, "", "the name of the `site`")
 	if verb == mover.MovePrimary {
-		// Off by default, since those files may be all of the app's data. It lets the move go ahead, so use it when you know that they can
-		// be lost. No gain was measured. See journal/wrong-state.md.
+		// Off by default, since nothing would run that work again. No gain was measured.
 		cmd.Flags().BoolVar(&request.Force, "force", false,
-			"move even if that erases data that the app keeps outside its state, or kills a command, a job or a streamed write")
+			"move even if that kills a command, a job or a streamed write")
 	}
 	requireFlags(cmd, flag)
 	return withResult(cmd, printStatus, func(ctx context.Context, client *admin.Client, args []string) (status.Service, error) {
-		if verb == mover.MovePrimary {
-			warnOfErasure(cmd, client, args[0])
-		}
 		progress := newDisplay(cmd)
 		defer progress.close()
 		return client.Change(ctx, args[0], request, progress.show)
@@ -92,7 +88,6 @@ func unreadQueueError(node id.Node, drained admin.Drained) error {
 }
 
 func drain(cmd *cobra.Command, client *admin.Client, node id.Node) (admin.Drained, error) {
-	warnOfErasuresAt(cmd, client, node)
 	progress := newDisplay(cmd)
 	defer progress.close()
 	return client.Drain(cmd.Context(), node, progress.show)

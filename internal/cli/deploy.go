@@ -125,7 +125,6 @@ func newDeployCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		warnOfErasure(cmd, client, file.Name)
 		progress := newDisplay(cmd)
 		deployed, err := deploy(cmd.Context(), client, file, request, *importDir, progress)
 		progress.close()
@@ -166,7 +165,8 @@ func (f specFile) advice(deployed admin.Deployed) string {
 	case f.HasWeakReads() && f.Readers == spec.ReadersNone:
 		return fmt.Sprintf("With `readers: none` the primary answers every read, whatever its level; `driftwell check %s` says which readers the app can have.", f.path)
 	case deployed.Release == 1 && !deployed.Unchanged:
-		return fmt.Sprintf("Only what the app keeps under %s is replicated; `driftwell check %s` tests that this is all of its data.", f.Replicated(), f.path)
+		return fmt.Sprintf("A new image keeps only what is under `state`; `driftwell check %s` shows what the app "+
+			"writes elsewhere.", f.path)
 	}
 	return ""
 }

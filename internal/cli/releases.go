@@ -48,7 +48,6 @@ type roller func(cmd *cobra.Command, client *admin.Client, args []string, rollou
 func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
 	rollout := addRolloutFlags(cmd)
 	return withResult(cmd, printDeployed, func(_ context.Context, client *admin.Client, args []string) (admin.Deployed, error) {
-		warnOfErasure(cmd, client, args[0])
 		progress := newDisplay(cmd)
 		defer progress.close()
 		return roll(cmd, client, args, *rollout, progress.show)

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	securejoin "github.com/cyphar/filepath-securejoin"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
@@ -26,7 +25,7 @@ const (
 )
 
 // bundle is the directory in which a container's mounts are put together. It is
-// a tmpfs, which also holds what the app writes to its root. So that is bounded,
+// a tmpfs, which also holds what the app writes to a root that is thrown away. So that is bounded,
 // counts as the app's own memory, and takes nothing from the node's disk.
 type bundle string
 
@@ -34,7 +33,7 @@ func (b bundle) path(name string) string { return filepath.Join(string(b), name)
 func (b bundle) root() string            { return b.path("root") }
 func (b bundle) scratch(i int) string    { return b.path("scratch/" + strconv.Itoa(i)) }
 
-// create makes the bundle, with the container's root and state mounted in it.
+// create makes the bundle, with the container's image and state mounted in it.
 func (b bundle) create(config Config, etcFiles map[string]string, u users) error {
 	if err := os.Mkdir(string(b), 0o700); err != nil {
 		return err
@@ -44,7 +43,7 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 	if err := unix.Mount("driftwell", string(b), "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("mount a tmpfs at %s: %w", b, err)
 	}
-	for _, name := range []string{"root", "upper", "work", "scratch"} {
+	for _, name := range []string{"root", "additions", "upper", "work", "scratch"} {
 		if err := errors.Join(makeDir(b.path(name), 0o755), u.give(b.path(name), 0, 0)); err != nil {
 			return err
 		}
@@ -54,7 +53,7 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 			return err
 		}
 	}
-	if len(config.State) > 0 {
+	if len(config.State) > 0 || config.Layer.Dir != "" {
 		// A link on the way to a state directory would lead into the node's files. The mounts that the app sees do follow links.
 		if err := u.mountShifted(config.StateSource, b.path("state"), unix.MOUNT_ATTR_NOSYMFOLLOW); err != nil {
 			return err
@@ -66,38 +65,10 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 			return err
 		}
 	}
-	if err := b.provideMtab(config, u); err != nil {
+	if err := u.mountShifted(config.Image.Root, b.path("image"), 0); err != nil {
 		return err
 	}
-	if err := errors.Join(u.mountShifted(config.Image.Root, b.path("image"), 0), b.provideTmp(config, u)); err != nil {
-		return err
-	}
-	options = fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", b.path("image"), b.path("upper"), b.path("work"))
-	if err := unix.Mount("overlay", b.root(), "overlay", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
-		return fmt.Errorf("mount an overlay on %s: %w", config.Image.Root, err)
-	}
-	for _, dir := range config.MadeDirs {
-		// No process can change the root yet, so the links that are followed here stay inside it.
-		at, err := securejoin.SecureJoin(b.root(), dir)
-		if err == nil {
-			err = makeMissing(at, 0o777|fs.ModeSticky, u)
-		}
-		if err != nil {
-			return fmt.Errorf("make the directory %s: %w", dir, err)
-		}
-	}
-	return nil
-}
-
-// makeMissing makes a directory and its parents for the container's root, as far as they do not exist.
-func makeMissing(dir string, mode fs.FileMode, u users) error {
-	if _, err := os.Lstat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := makeMissing(filepath.Dir(dir), 0o755, u); err != nil {
-		return err
-	}
-	return errors.Join(makeDir(dir, mode), u.give(dir, 0, 0))
+	return additions{b.path("additions"), config.Image.Root, u}.provide(config, etcFiles)
 }
 
 // etcFiles returns the files that cover the image's own in /etc.
@@ -107,26 +78,6 @@ func (c *Container) etcFiles() map[string]string {
 		"hostname":    c.config.hostname() + "\n",
 		"resolv.conf": outbound.ResolvConf, // without an outbound network, each query is refused at once
 	}
-}
-
-// provideMtab makes the link by which df and mount find what is mounted, unless the image has its own.
-func (b bundle) provideMtab(config Config, u users) error {
-	var etc unix.Stat_t
-	hasEtc := unix.Lstat(filepath.Join(config.Image.Root, "etc"), &etc) == nil && etc.Mode&unix.S_IFMT == unix.S_IFDIR
-	if !hasEtc || unix.Lstat(filepath.Join(config.Image.Root, "etc/mtab"), new(unix.Stat_t)) == nil {
-		return nil
-	}
-	dir, link := b.path("upper/etc"), b.path("upper/etc/mtab")
-	return errors.Join(makeDir(dir, fs.FileMode(etc.Mode).Perm()), u.give(dir, int(etc.Uid), int(etc.Gid)),
-		os.Symlink("/proc/mounts", link), u.give(link, 0, 0))
-}
-
-// provideTmp serves images built from scratch, and those that lost /tmp's mode.
-func (b bundle) provideTmp(config Config, u users) error {
-	if info, err := os.Lstat(filepath.Join(config.Image.Root, "tmp")); err == nil && info.Mode()&fs.ModeSymlink != 0 {
-		return nil
-	}
-	return errors.Join(makeDir(b.path("upper/tmp"), 0o777|fs.ModeSticky), u.give(b.path("upper/tmp"), 0, 0))
 }
 
 // divideScratch makes the scratch directories, on the disk that has been mounted for them.
@@ -176,6 +127,9 @@ func (b bundle) mounts(config Config, etcFiles map[string]string) []specs.Mount 
 		}
 		binds = append(binds, mount)
 	}
+	for _, dir := range config.localDirs() {
+		binds = append(binds, bind(filepath.Join(b.path("local"), resolveIn(config.Image.Root, dir)), dir))
+	}
 	for _, dir := range config.State {
 		bindFrom("state", dir, dir.ReadOnly)
 	}
@@ -193,7 +147,7 @@ func (b bundle) mounts(config Config, etcFiles map[string]string) []specs.Mount 
 // remove takes the bundle, with all that is mounted in it, out of the node's
 // mount table. A running container keeps its own mounts. It may be repeated.
 func (b bundle) remove() error {
-	err := unix.Unmount(string(b), unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
+	err := detachInChild(string(b))
 	if errors.Is(err, unix.ENOENT) {
 		return nil
 	} else if err != nil && !errors.Is(err, unix.EINVAL) {

@@ -74,6 +74,13 @@ type Config struct {
 	// If it is a FUSE mount, it must allow other users and mapped IDs.
 	StateSource string
 	State       []Directory
+	// Layer is where the container's root keeps what is written to it. Without one, that is thrown away.
+	Layer Layer
+	// Hidden lists absolute paths that the container finds empty and read-only, if they exist.
+	Hidden []string
+	// RootScratch lists absolute paths that begin as the image has them. What is written there goes to the disk of
+	// Scratch.
+	RootScratch []string
 	// Scratch lists absolute paths that are covered by empty directories on a disk
 	// of their own. Missing mount points are created.
 	Scratch []string
@@ -125,6 +132,8 @@ func (c Config) check() error {
 		return errors.New("no image was given")
 	case c.HoldSyncs && !seccomp.Enabled:
 		return errors.New("this build has no filter for system calls, and so cannot hold syncs")
+	case c.Layer.Dir != "" && !filepath.IsLocal(c.Layer.Dir):
+		return errors.New("its layer must come from inside the state's source")
 	case len(c.args()) == 0:
 		return errors.New("the image has no entry point or command, and none was given")
 	}
@@ -139,7 +148,7 @@ func (c Config) check() error {
 			return fmt.Errorf("the release was packed without the file %s; deploy it from the spec that names that", file.Target)
 		}
 	}
-	for _, dir := range c.Scratch {
+	for _, dir := range slices.Concat(c.Scratch, c.RootScratch) {
 		if !isBelowRoot(dir) {
 			return fmt.Errorf("the scratch directory %q must be an absolute path below the root", dir)
 		}
@@ -165,6 +174,10 @@ func existsWithoutLinks(root, name string) bool {
 }
 
 func (c Config) user() image.User { return *cmp.Or(c.User, &c.Image.User) }
+
+func (c Config) workingDir() string {
+	return filepath.Join("/", cmp.Or(c.WorkingDir, c.Image.WorkingDir))
+}
 
 func (c Config) args() []string {
 	if len(c.Command) > 0 {
@@ -199,7 +212,7 @@ func (c Config) process() *libcontainer.Process {
 		Init:             true,
 		Args:             c.args(),
 		Env:              env,
-		Cwd:              filepath.Join("/", cmp.Or(c.WorkingDir, c.Image.WorkingDir)),
+		Cwd:              c.workingDir(),
 		UID:              c.user().UID,
 		GID:              c.user().GID,
 		AdditionalGroups: c.user().Groups,
@@ -225,6 +238,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		},
 		ReadonlyPaths: []string{"/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"},
 	}
+	linux.MaskedPaths = append(linux.MaskedPaths, config.Hidden...)
 	if c.runtime.limits {
 		linux.Resources = config.Resources.cgroupLimits(filepath.Dir(c.runtime.cgroup.Dir("memory")))
 	}

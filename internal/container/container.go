@@ -42,7 +42,7 @@ type Container struct {
 	inner    *libcontainer.Container
 	process  *libcontainer.Process // nil until it has been created
 	outputs  outputs
-	upper    *os.File     // what the app has written to its root
+	upper    *os.File     // what the app has written to a root that is thrown away
 	scratch  *scratchDisk // nil without scratch directories
 	abort    *os.File     // see openAbort; nil unless the state is on FUSE
 	tidying  sync.WaitGroup
@@ -307,13 +307,20 @@ func (c *Container) assemble(config Config) (err error) {
 	if err := c.bundle.create(config, c.etcFiles(), c.users); err != nil {
 		return err
 	}
-	if c.upper, err = os.Open(c.bundle.path("upper")); err != nil || len(config.Scratch) == 0 {
+	if c.upper, err = os.Open(c.bundle.path("upper")); err != nil {
 		return err
 	}
-	if c.scratch, err = c.runtime.scratch.mount(c.bundle.path("scratch"), config.Resources.ScratchBytes); err != nil {
-		return fmt.Errorf("make a disk for the scratch directories: %w", err)
+	if len(config.Scratch)+len(config.RootScratch) > 0 {
+		c.scratch, err = c.runtime.scratch.mount(c.bundle.path("scratch"), config.Resources.ScratchBytes)
+		if err != nil {
+			return fmt.Errorf("make a disk for the scratch directories: %w", err)
+		}
 	}
-	return c.bundle.divideScratch(config, c.users)
+	if err := c.bundle.divideScratch(config, c.users); err != nil {
+		return err
+	}
+	defer time.AfterFunc(startTimeout, c.abortMount).Stop() // Mounting a layer can hang with the state's mount.
+	return c.bundle.mountRoot(config, c.users)
 }
 
 // execute lets a container that has been set up run its command.

@@ -1,7 +1,7 @@
 // Package container runs an image as an isolated process.
 //
 // A container has its own user, pid, mount, network, IPC, UTS and cgroup
-// namespaces, a throw-away overlay on the image's root, few capabilities, no way
+// namespaces, an overlay on the image's root (see [Layer]), few capabilities, no way
 // to gain more, and a bound on all that it can use up. Its only network is its own
 // loopback, which [Container.Dial] reaches, and package outbound if it asks.
 // When built with the tag seccomp, dangerous system calls are denied,
@@ -17,7 +17,7 @@
 //
 // The state directory is usually a FUSE mount served by this same process, and
 // a thread that waits for its own server cannot be killed. So nothing here
-// makes a request of that mount; only the container does.
+// makes a request of that mount; only the container does, and a child that mounts its root.
 //
 // Each container owns up to three goroutines, which end with it: two copy its output and
 // one waits for its exit. With sidecars, a third starts them in order. A tenant's container or

@@ -66,19 +66,14 @@ func (c *Container) Touched(skip func(path string) bool) (map[string]Stamp, erro
 
 // add lists one container's files.
 func (l *listing) add(upper *os.File) error {
-	raw, err := upper.SyscallConn()
-	if err != nil {
-		return err
-	}
-	// The app may swap any name for a link meanwhile, so every path is resolved within the root.
-	held := raw.Control(func(fd uintptr) { l.root, err = os.OpenRoot(fmt.Sprintf("/proc/self/fd/%d", fd)) })
-	if err = errors.Join(held, err); err != nil {
-		return err
-	}
-	if l.visit("/"); l.entriesLeft <= 0 || l.pathBytesLeft < 0 {
-		l.files[Unlisted] = Stamp{Size: 1}
-	}
-	return l.root.Close()
+	return withRootOf(upper, func(root *os.Root) error {
+		l.root = root
+		l.visit("/")
+		if l.entriesLeft <= 0 || l.pathBytesLeft < 0 {
+			l.files[Unlisted] = Stamp{Size: 1}
+		}
+		return nil
+	})
 }
 
 type listing struct {

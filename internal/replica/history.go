@@ -14,7 +14,7 @@ func (h *Host) historyPage(ctx context.Context, r operator.HistoryRequest) (oper
 		releases := l.Store.Releases()
 		ctx, cancel := context.WithTimeout(ctx, status.Timeout)
 		defer cancel()
-		whole := operator.HistoryReply{History: releases.History, Phase: phase, Warnings: l.Erasures()}
+		whole := operator.HistoryReply{History: releases.History, Phase: phase}
 		if err := l.Confirm(ctx); err != nil {
 			return operator.HistoryPage{}, err
 		}

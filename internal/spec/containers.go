@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -117,9 +116,12 @@ func (s Spec) SingleDirectory() bool {
 }
 
 // InVolumeOf returns a spec and its text as they run on the volume of another. A volume that has had several
-// directories stays nested, since it would have no place for the others if one were its root.
+// directories stays nested, since it would have no place for the others if one were its root. So does one that has
+// given up its last.
 func (s Spec) InVolumeOf(other Spec, text string) (Spec, string) {
-	if !s.SingleDirectory() || other.SingleDirectory() || len(other.Directories()) == 0 {
+	isNested := other.NestedState || other.HasState() && !other.SingleDirectory()
+	givesUpAll := !s.HasState() && (isNested || other.HasState())
+	if s.NestedState || !givesUpAll && !(isNested && s.SingleDirectory()) {
 		return s, text
 	}
 	s.NestedState, s.Scratch = true, slices.Clone(s.Scratch)
@@ -129,7 +131,7 @@ func (s Spec) InVolumeOf(other Spec, text string) (Spec, string) {
 	return s, WithKeys(text, map[string]any{"nested_state": true})
 }
 
-// Directories returns what is replicated, the app's first.
+// Directories returns the state directories, the app's first.
 func (s Spec) Directories() (all []Directory) {
 	if s.SingleDirectory() {
 		return []Directory{{Path: s.State[0], InVolume: "."}}
@@ -216,7 +218,7 @@ func parseState(text string) (string, error) {
 // checkApart returns an error if dir is one of the others, holds one or is inside one.
 func checkApart(dir string, others []string) error {
 	for _, other := range others {
-		if strings.HasPrefix(dir+"/", other+"/") || strings.HasPrefix(other, dir+"/") {
+		if IsWithin(dir, other) || IsWithin(other, dir) {
 			return fmt.Errorf("%q overlaps %q", dir, other)
 		}
 	}
@@ -244,6 +246,7 @@ func (s *Spec) readSidecars(v value, directories *int) {
 		given := val.mapping(sidecar.with(fields{
 			"image":       scalar(&sidecar.Image, parseImage),
 			"state":       readPaths(&sidecar.State, directories),
+			"scratch":     func(value) {},
 			"port":        scalar(&sidecar.Port, between(1, 65535)),
 			"env":         readEnv(&sidecar.Env),
 			"command":     list(&sidecar.Command, anyText),
@@ -269,33 +272,8 @@ func (s *Spec) readSidecars(v value, directories *int) {
 	})
 	for i, given := range keys {
 		s.readShares(&s.Sidecars[i].Settings, s.Sidecars[i].State, given)
-	}
-}
-
-// readScratch needs all of the state directories to have been read.
-func (s *Spec) readScratch(v value) {
-	var taken []string
-	directories := s.Directories()
-	if len(s.State) == 0 && len(v.mistakes.List) > 0 {
-		directories = []Directory{{}} // a mistake in state must not seem to be one here as well
-	}
-	list(&s.Scratch, func(text string) (string, error) {
-		for _, dir := range directories {
-			below := path.Clean(text) // a relative path starts at the app's first directory
-			if path.IsAbs(below) {
-				below = strings.TrimPrefix(below, dir.Path+"/")
-			}
-			if dir.Sidecar != "" || path.IsAbs(below) {
-				continue
-			}
-			if !filepath.IsLocal(below) || below == "." {
-				break
-			}
-			whole := path.Join(dir.Path, below)
-			err := checkApart(whole, taken)
-			taken = append(taken, whole)
-			return path.Join(dir.InVolume, below), err
+		if scratch, ok := given["scratch"]; ok {
+			s.readScratch(s.Sidecars[i].Name, &s.Sidecars[i].Settings)(scratch)
 		}
-		return "", fmt.Errorf("%q is not a directory inside the app's state, such as cache", text)
-	})(v)
+	}
 }

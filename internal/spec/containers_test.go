@@ -65,17 +65,14 @@ func TestMistakesInDirectoriesAndSidecars(t *testing.T) {
 		return text
 	}
 	for text, want := range map[string]string{
-		"":                                `:1: "state" is required, unless`,
-		"state: []":                       ":4: state: list at least one",
-		"state:\n- /a/b\n- /a":            `:6: state: "/a" overlaps "/a/b"`,
-		"state:\n" + many(33, "- /d%d\n"): ":37: state: a service may have at most 32",
+		"state:\n- /a/b\n- /a":                                                   `:6: state: "/a" overlaps "/a/b"`,
+		"state:\n" + many(33, "- /d%d\n"):                                        ":37: state: a service may have at most 32",
 		"sidecars:\n db: {image: a, state: [/a, /a/]}":                           `:5: sidecars.db.state: "/a" overlaps`,
 		"state: /a\nsidecars:\n db: {image: a, port: 8080}":                      ":6: sidecars.db.port: the app uses port 8080",
 		"state: /a\nsidecars:\n b: {image: a, port: 1}\n c: {image: a, port: 1}": ":7: sidecars.c.port: the sidecar b uses port 1",
 		"state: /a\nsidecars:\n db:":                                             `:6: sidecars.db: "image" is required`,
 		"state: /a\nsidecars:\n ../db: {image: a}":                               ":6: sidecars: \"../db\" is not a sidecar's name",
 		"state: /a\nsidecars:\n" + many(15, " s%d: {image: a}\n"):                ":20: sidecars: " + tooMany,
-		"sidecars: {db: {image: a, state: /a}}\nscratch: [/a/b]":                 ":5: scratch: \"/a/b\" is not a directory inside",
 		"state: /a\nstop_grace: 2m":                                              ":5: stop_grace: it may be at most 1m",
 	} {
 		if _, err := spec.Parse("", []byte(stateless+text)); err == nil || !strings.HasPrefix(err.Error(), want) || strings.Contains(err.Error(), "\n") {

@@ -79,7 +79,7 @@ func parseYAML(data []byte) (*yaml.Node, Mistake) {
 		return nil, Mistake{1, "not valid YAML: " + err.Error()}
 	}
 	if len(document.Content) != 1 || document.Content[0].Kind != yaml.MappingNode {
-		return nil, Mistake{1, "a spec needs at least the keys name, image, port and state"}
+		return nil, Mistake{1, "a spec needs at least the keys name, image and port"}
 	}
 	if !fits(document.Content[0], 0, new(MaxFileBytes)) {
 		return nil, Mistake{1, fmt.Sprintf("with its aliases written out, a spec may not be larger than %s or more than %d levels deep", FormatSize(MaxFileBytes), maxDepth)}
@@ -139,11 +139,6 @@ func (s *Spec) read(root value, isNew bool) {
 	if sidecars, ok := given["sidecars"]; ok {
 		s.readSidecars(sidecars, &directories)
 	}
-	if _, ok := given["state"]; directories == 0 && !ok {
-		root.failf(`"state" is required, unless a sidecar has it`)
-	} else if directories == 0 && given["state"].node.Kind == yaml.SequenceNode {
-		given["state"].failf("list at least one directory")
-	}
 	s.readShares(&s.Settings, s.State, given)
 	if forward, ok := given["forward"]; ok {
 		atMost(maxForwards, s.readForward)(forward)
@@ -158,7 +153,7 @@ func (s *Spec) read(root value, isNew bool) {
 		atMost(MaxJobs, s.readSchedule)(schedule)
 	}
 	if scratch, ok := given["scratch"]; ok {
-		atMost(maxScratch, s.readScratch)(scratch)
+		s.readScratch("", &s.Settings)(scratch)
 	}
 
 	// Reads inherit the service's level, wherever in the file it stands.

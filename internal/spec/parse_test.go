@@ -116,7 +116,7 @@ func TestAllMistakesAreReportedAtOnce(t *testing.T) {
 		{"sites: [a, b, c]", "needs 5 sites"},
 		{"staleness: 2", "with a unit"},
 		{"scratch:", ""},
-		{"  - ../etc", "inside the app's state"},
+		{"  - ../etc", "nor a directory inside `state`"},
 		{"  - a/b", ""},
 		{"  - a", "overlaps"},
 		{"command: /shop serve", "expected a list"},

@@ -43,6 +43,8 @@ type Settings struct {
 	Seeds []File `json:"seeds,omitempty"`
 	// MadeDirs are the spec's `directories`, which are made if they are missing.
 	MadeDirs []string `json:"directories,omitempty"`
+	// RootScratch has those of the container's `scratch` directories that lie outside `state`.
+	RootScratch []string `json:"root_scratch,omitempty"`
 	// Aliases are more host names by which the service's containers reach this one.
 	Aliases     []string    `json:"aliases,omitempty"`
 	HealthCheck HealthCheck `json:"health_check,omitzero"`

@@ -31,7 +31,7 @@ type Spec struct {
 	// Ports are for any other protocol. Uses are the ports of other services to which this one may connect.
 	Ports []Port `json:"ports,omitempty"`
 	Uses  []Use  `json:"uses,omitempty"`
-	// State is what is replicated of the app's container. It is empty only if a sidecar has some.
+	// State has the directories of the app's container that outlive its image.
 	State Paths `json:"state"`
 	// Settings are those of the app's own container.
 	Settings
@@ -46,6 +46,9 @@ type Spec struct {
 	NamesAtEth0 bool `json:"names_at_eth0,omitempty"`
 	// SecretsFile is the .env file that a deploy takes secrets from. With it, the spec may refer to secrets.
 	SecretsFile string `json:"secrets,omitempty"`
+	// Layered is set as a spec is deployed, and no spec's text has it. An older release goes on with roots that are
+	// thrown away. See [Spec.HasLayer].
+	Layered bool `json:"layered,omitempty"`
 	// Schedule has the jobs that run at set times.
 	Schedule []Job `json:"schedule,omitempty"`
 	// StopGrace is as the spec gives it: zero if it gives none, and [NoStopGrace] for `0s`. See [Spec.Grace].
@@ -75,7 +78,7 @@ type Spec struct {
 	Disposable []string `json:"disposable,omitempty"`
 	// Staleness is the bound of bounded-staleness reads.
 	Staleness time.Duration `json:"staleness_ns"`
-	// Scratch holds clean paths relative to the volume's root, none inside another. Each is inside a directory of the app's.
+	// Scratch holds clean paths relative to the volume's root, none inside another. Each is inside a state directory.
 	// None by default, since what is there is lost at each move, and it turns live readers into snapshots. It keeps caches and logs
 	// out of the replicated state, a gain that was not measured. Name only directories that the app can lose. See
 	// journal/bugs/a-live-reader-served-a-stale-page-from-scratch.md.
@@ -268,7 +271,7 @@ func (s Spec) ReaderKind() Readers {
 	if s.Stopped {
 		return ReadersNone
 	}
-	if s.Readers == ReadersLive && len(s.Scratch) > 0 {
+	if s.Readers == ReadersLive && s.mayCacheInScratch() {
 		return ReadersSnapshot // What a live reader kept there would be a cache that no write reaches.
 	}
 	return s.Readers

@@ -151,14 +151,12 @@ func TestAnAppCannotSteerTheOperatorsTerminal(t *testing.T) {
 	t.Parallel()
 	c := prowlerUp(t, "paris")
 	s := c.Tenant("mallory").Deploy(prowlerSpec("sly"), "--primary", prowlerSite)
-	c.Eventually("the warning", func() error {
-		s.Expect("200", prowlerNode, "POST /escape", "")
-		if shown := c.Run("events", "sly"); !bytes.Contains(shown, []byte("data-outside-state")) || bytes.ContainsRune(shown, '\x1b') { // the control
-			return fmt.Errorf("the events are %q", shown)
-		}
-		return nil
-	})
-	if _, err := c.Try("move", "sly", "--primary", "paris"); err == nil || strings.ContainsRune(err.Error(), '\x1b') {
+	s.Expect("200", prowlerNode, "POST /escape", "")
+	_, err := c.Try(deployArgs(c, c.Rebuilt(s.Spec, "2"))...)
+	if err == nil || !strings.Contains(err.Error(), "hello") || strings.ContainsRune(err.Error(), '\x1b') {
 		t.Errorf("the operator's terminal was sent %q", err)
+	}
+	if shown := c.Run("events", "sly"); !bytes.Contains(shown, []byte("hello")) || bytes.ContainsRune(shown, '\x1b') {
+		t.Errorf("the events are %q", shown)
 	}
 }

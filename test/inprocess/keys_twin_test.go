@@ -68,19 +68,9 @@ func (w *twin) command(request release.Request) (printed string, failed bool) {
 	return fmt.Sprint(deployed.Warnings, err), err != nil
 }
 
-// run gives a command, now and then to an app that has a file outside its state.
 func (w *twin) run(request release.Request) {
-	litters := w.rng.IntN(2) == 0 && !w.stopped
-	if litters {
-		w.request(http.MethodPost, litterPath, "")
-	}
-	for _, next := range []release.Request{request, {Reason: "restart", Power: release.Restart}} {
-		printed, failed := w.command(next)
-		erased := strings.Contains(printed, "/srv/upload")
-		if w.see("%s failed: %t, erased the file: %t", next.Reason, failed, erased); erased || !litters {
-			return // Otherwise the file would keep the group from counting as redundant.
-		}
-	}
+	_, failed := w.command(request)
+	w.see("%s failed: %t", request.Reason, failed)
 }
 
 func (w *twin) deploy(env string) {

@@ -8,8 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/archive/restore"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
+	listing "github.com/driftwell/driftwell/internal/replica/directory"
 	"github.com/driftwell/driftwell/internal/replica/namememory"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnAppsNamesStopAtTheMemoryOfItsSmallestCopy(t *testing.T) {
@@ -55,4 +59,15 @@ func TestANodeRefusesByNameAStateThatWouldExhaustItsMemory(t *testing.T) {
 			t.Error("the copy was taken for damaged")
 		}
 	})
+}
+
+// stageFork goes as far as filling the volume of a fork.
+func (c *cluster) stageFork(at *machine) error {
+	restorer := &restore.Restorer{Operator: at.operator, Vault: at.host.Vault, Directory: listing.Restore}
+	record, _ := c.registry.Service(serviceName)
+	moment := testkit.Must(testkit.Must(restorer.Find(c.t.Context(), record)).Present())
+	staged := testkit.Must(at.host.Stage(""))
+	defer staged.Discard()
+	_, err := moment.Fill(c.t.Context(), staged, func(operator.Progress) {})
+	return err
 }

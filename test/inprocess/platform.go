@@ -21,8 +21,8 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
-	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -37,8 +37,6 @@ const (
 	astrayEnv = "ASTRAY"
 	// pickyEnv makes it exit as it starts, if its state has the file "stored".
 	pickyEnv = "PICKY"
-	// litterPath has it write a file outside its state.
-	litterPath = "/litter"
 	// seekEnv names the only file that it looks for as it starts.
 	seekEnv = "SEEK"
 	// onlineEnv keeps it from starting anywhere but at a primary.
@@ -121,7 +119,7 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 	return nil, errors.ErrUnsupported
 }
 
-func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
+func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.App, error) {
 	if p.breaksApps.Load() || p.hasDamagedImage.Load() || launcher.Spec.Env[onlineEnv] != "" && !launcher.Primary {
 		return nil, errKilled
 	}
@@ -153,14 +151,6 @@ func (p *platform) failMounts(fail bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.mountsFail = fail
-}
-
-func (p *platform) litter() { p.setLittered(true) }
-
-func (p *platform) setLittered(littered bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.lastPrimary.littered.Store(littered)
 }
 
 func (p *platform) killApp() {
@@ -248,8 +238,6 @@ type process struct {
 	astray       bool
 	picky        bool
 	seeks        string
-	// littered is set once it has a file outside its state.
-	littered atomic.Bool
 }
 
 // call is a system call on the mount, which a dead process cannot make. A fault of the volume kills it.
@@ -358,9 +346,6 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	if p.alive.Err() != nil {
 		return nil, app.ErrNotSent
-	}
-	if req.URI == litterPath {
-		p.littered.Store(true)
 	}
 	if query, polls := strings.CutPrefix(req.URI, pollPath+"?"); polls {
 		if wait, _ := time.ParseDuration(query); !notify.Sleep(p.alive, wait) {
@@ -504,13 +489,6 @@ func (*process) Exits() (uint64, bool)      { return 0, true }
 func (*process) Ending() bool               { return false }
 func (*process) Freeze() error              { return nil }
 func (*process) Thaw() error                { return nil }
-
-func (p *process) Touched(func(string) bool) (map[string]container.Stamp, error) {
-	if p.littered.Load() && p.alive.Err() == nil {
-		return map[string]container.Stamp{"/srv/upload": {Size: 1}}, nil
-	}
-	return nil, nil
-}
 
 func (*process) Exec(container.Command) (*container.Process, error) {
 	return nil, errors.ErrUnsupported

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -117,42 +116,6 @@ func TestThePrimarySaysWhetherACommandsServiceIsStopped(t *testing.T) {
 		_, err := c.machines[0].operator.Exec(t.Context(), serviceName, "someone")
 		expectFailure(t, err, "is stopped")
 	})
-}
-
-func TestAPlannedStopNamesAFileThatHasJustBeenWrittenOutsideTheState(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 3)
-		c.create(awakeSpec(""))
-		at := c.awaitRedundant()
-		record, _ := c.registry.Service(serviceName)
-		at.platform.litter()
-		before := testkit.Must(at.operator.AtRisk(t.Context(), record.ID, at.Name))
-		after := fmt.Sprint(c.changePower(release.Restart).Warnings)
-		if !strings.Contains(before, "/srv/upload") || !strings.Contains(after, "/srv/upload") {
-			t.Errorf("the warning before a restart is %q, and after it %s", before, after)
-		}
-		if again := c.changePower(release.Restart).Warnings; len(again) > 0 {
-			t.Errorf("a restart that erased nothing has the warnings %q", again)
-		}
-		at.platform.litter()
-		c.change(at, mover.MovePrimary, c.machines[1].Site)
-		c.await("an event for each", func(status.Service) bool { return c.count("files-erased") == 2 })
-	})
-}
-
-func TestSleepNamesTheFilesThatItErases(t *testing.T) {
-	t.Parallel()
-	for _, grace := range []time.Duration{0, time.Second} {
-		t.Run(grace.String(), func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c, declared := newCluster(t, 1, 3), specWith("20s", "")
-				declared.StopGrace = grace
-				c.create(declared)
-				c.awaitRedundant().platform.litter()
-				c.await("an event", func(s status.Service) bool { return s.Asleep && c.count("files-erased") == 1 })
-			})
-		})
-	}
 }
 
 func TestARecoveryNamesTheReleasesThatItUndoesAndKeepsTheirSafeguards(t *testing.T) {

@@ -108,9 +108,6 @@ func (h *Host) Deploy(ctx context.Context, _ string, request release.Request, _ 
 	return deployed, err
 }
 
-// AtRisk finds no files.
-func (h *Host) AtRisk(context.Context, id.Service, id.Node) (string, error) { return "", nil }
-
 // Ticket returns a later one each time.
 func (h *Host) Ticket(context.Context, string) (operator.Ticket, error) {
 	return h.tickets.Issue(), nil

@@ -49,12 +49,17 @@ func startingAt(dir string, files []spec.File) []spec.File {
 	return files
 }
 
+// OfContainer returns the image of one of a spec's containers.
+func (i *Image) OfContainer(s spec.Spec, container string) (*Image, error) {
+	if img, err := i.Of(container); err == nil {
+		return img, nil
+	}
+	return i.Of(s.FirstWithImageOf(container)) // A pack may hold an image once for several containers.
+}
+
 // For returns the image of one of a spec's containers, and the account that it runs as.
 func (i *Image) For(s spec.Spec, container string) (*Image, User, error) {
-	img, err := i.Of(container)
-	if err != nil { // A pack may hold an image once for several containers.
-		img, err = i.Of(s.FirstWithImageOf(container))
-	}
+	img, err := i.OfContainer(s, container)
 	if err != nil {
 		return nil, User{}, err
 	}

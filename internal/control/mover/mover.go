@@ -59,8 +59,7 @@ type Plan struct {
 	Drop id.Node `json:"drop,omitempty"`
 	// Primary is to become the primary, once it has a copy.
 	Primary id.Node `json:"primary,omitempty"`
-	// Forced moves the primary in spite of [Group.DataAtRisk], and without waiting for commands, scheduled jobs or
-	// streamed writes that are overdue.
+	// Forced moves the primary without waiting for commands, scheduled jobs or streamed writes that are overdue.
 	Forced bool `json:"forced,omitempty"`
 	// Reason is the planner's. It is empty if an operator asked.
 	Reason string `json:"reason,omitempty"`
@@ -121,8 +120,6 @@ type Group struct {
 	TransfereeBusyFor time.Duration
 	// Undrainable says that handovers keep failing, because writes run for too long.
 	Undrainable bool
-	// DataAtRisk, unless it is empty, says why a handover would erase data that only the primary has.
-	DataAtRisk string
 	// LogFilling says that writes will soon be refused, unless f+1 copies take checkpoints (I7).
 	LogFilling bool
 	// RefusesWrites is [Node.RefusesWrites] for the primary.
@@ -268,12 +265,10 @@ func (g Group) Transferee() (Node, bool) {
 			transferee, _ = g.first(g.reliable)
 		}
 	}
-	return transferee, transferee.Name != g.Primary && transferee.readyCopy() && !g.Undrainable && !g.heldOff()
+	return transferee, transferee.Name != g.Primary && transferee.readyCopy() && !g.Undrainable
 }
 
 func (g Group) noBetter(primary Node) bool { return g.RefusesWrites || primary.Unfit != "" }
-
-func (g Group) heldOff() bool { return g.DataAtRisk != "" && !g.Plan.Forced }
 
 // arranging returns the transferee, if the voters are to be the ones that it wants.
 func (g Group) arranging() (Node, bool) {
@@ -365,8 +360,6 @@ func (g Group) abandon([]Node) (Step, bool) {
 			step.Reason = fmt.Sprintf("the disk of %s is too full for it to be the primary", name)
 		case g.Undrainable && name == g.Plan.Primary:
 			step.Reason = "the app's running writes never finished in time for a handover"
-		case g.heldOff() && name == g.Plan.Primary:
-			step.Reason = g.DataAtRisk
 		case name == g.Plan.Primary && g.Plan.Reason != "" && g.TransfereeBusyFor >= AwaitBusyFor:
 			step.Reason = fmt.Sprintf("%s is too busy to be the primary: %s", name, g.TransfereeBusy)
 		case name == g.Plan.Primary && g.missedNearVoter():

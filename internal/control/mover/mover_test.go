@@ -380,25 +380,6 @@ func TestAnyHistoryEndsAtRest(t *testing.T) {
 	})
 }
 
-func TestAPrimaryWithDataAtRiskMovesOnlyByForce(t *testing.T) {
-	w := newWorld(t, 1, "a1", "b1", "c1", "d1")
-	w.expect("a1:P b1:V c1:W")
-	w.ask(MovePrimary, "b")
-	w.DataAtRisk = "it keeps data outside its state"
-	w.expect("a1:P b1:V c1:W")
-	if _, err := w.Resolve(Request{Verb: MovePrimary, Site: "b"}); err == nil {
-		t.Error("a move was granted")
-	}
-	w.at("a1").Draining = true
-	if w.settle(); w.Primary != "a1" {
-		t.Errorf("a drain left the group as %q", w.shape())
-	}
-	w.Plan = testkit.Must(w.Resolve(Request{Verb: MovePrimary, Site: "b", Force: true}))
-	if w.settle(); w.Primary != "b1" {
-		t.Errorf("a forced move left the group as %q", w.shape())
-	}
-}
-
 func TestAFillingLogHastensTheReplacementOfALostCopy(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1")
 	w.expect("a1:P b1:V c1:W")

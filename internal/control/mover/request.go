@@ -21,7 +21,7 @@ const (
 type Request struct {
 	Verb Verb    `json:"verb"`
 	Site id.Site `json:"site"`
-	// Force moves the primary in spite of [Group.DataAtRisk].
+	// Force moves the primary without waiting for commands or scheduled jobs.
 	Force bool `json:"force,omitempty"`
 }
 
@@ -42,8 +42,6 @@ func (g Group) Resolve(r Request) (Plan, error) {
 		return plan, fmt.Errorf("unknown request %q", r.Verb)
 	case holder.Name == g.Primary:
 		return plan, nil
-	case r.Verb == MovePrimary && g.DataAtRisk != "" && !r.Force:
-		return plan, fmt.Errorf("%s, so a move would erase those files; correct `state`, or use --force to accept the loss", g.DataAtRisk)
 	case !held:
 		var err error
 		if holder, err = g.placeCopy(r.Site); err != nil {

@@ -88,14 +88,6 @@ func (cl *Client) Status(ctx context.Context, name string) (status.Service, erro
 	return status, nil
 }
 
-// AtRisk returns a warning of the files that the service would now lose with its primary's container, if any.
-// It asks only once, so that a service which is down does not hold up the command that would mend it.
-func (cl *Client) AtRisk(ctx context.Context, service id.Service, primary id.Node) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, status.Timeout)
-	defer cancel()
-	return peer.CallJSON[string](ctx, cl.Peers, primary, MethodAtRisk, service)
-}
-
 // Retire commits a service's tombstone, after which its group answers nothing. It returns the group's restarts.
 func (cl *Client) Retire(ctx context.Context, service id.Service) (catalog.Retired, error) {
 	// The name may pass to another incarnation meanwhile, which must not be stopped in its place.

@@ -15,6 +15,14 @@ const (
 	Restart Power = "restart"
 )
 
+// Layers is what a restart does to the containers' layers.
+type Layers struct {
+	// Fresh sets each one aside, so that its container begins as its image has it.
+	Fresh bool `json:"fresh,omitempty"`
+	// ErasesOld erases those of other images, and those that have been set aside.
+	ErasesOld bool `json:"erases_old,omitempty"`
+}
+
 // IsValid reports whether p is one of the three.
 func (p Power) IsValid() bool { return p == Stop || p == Start || p == Restart }
 

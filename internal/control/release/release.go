@@ -86,6 +86,7 @@ type Release struct {
 	Secrets     map[string][]byte `json:"secrets,omitempty"`
 	Unrehearsed bool              `json:"unrehearsed,omitempty"`
 	Forced      bool              `json:"forced,omitempty"`
+	Layers      Layers            `json:"layers,omitzero"`
 	// Repeats, after a change of power in one instance alone, is the [Release.Origin] that the instance had.
 	Repeats string `json:"repeats,omitempty"`
 	// ReadersWithdrawn marks a release that had readers only by an earlier default, and has lost them.
@@ -123,7 +124,8 @@ type Request struct {
 	// Code is nil to keep the current release's.
 	Code *Code
 	// Power is empty to leave that as it is. A release with Code runs.
-	Power Power `json:",omitempty"`
+	Power  Power  `json:",omitempty"`
+	Layers Layers `json:",omitzero"`
 	// Set holds sealed values.
 	Set   map[string][]byte
 	Unset []string
@@ -153,6 +155,7 @@ func (r Release) Origin() string { return cmp.Or(r.Repeats, r.Request) }
 func Inherit(r Release) Request {
 	return Request{
 		ID: r.Request, Reason: r.Reason, Code: &r.Code, Set: r.Secrets, Forced: r.Forced, Inherited: r.Number,
+		Layers:      r.Layers,
 		Unrehearsed: r.Unrehearsed || !r.Spec.Stopped,
 	}
 }
@@ -373,7 +376,7 @@ func (r Release) HasAppOf(other Release) bool {
 func (r Request) after(current Release) (Release, error) {
 	next := Release{
 		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code),
-		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed, Forced: r.Forced,
+		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed, Forced: r.Forced, Layers: r.Layers,
 	}
 	next.Spec, next.Source = next.Spec.InVolumeOf(current.Spec, next.Source)
 	if r.Alone && r.Power == Restart && current.Spec.Stopped {

@@ -73,15 +73,15 @@ type Report struct {
 	MemberStats
 	// WouldArchive says that the member would archive the service if it led, and LacksArchiveStore that its node was
 	// started without the cluster's store.
-	WouldArchive                bool `json:"would_archive,omitempty"`
-	LacksArchiveStore           bool `json:"lacks_archive_store,omitempty"`
-	Running                     bool
-	Group                       driver.Status
-	Plan                        mover.Plan
-	Release                     id.Release
-	Problem                     string
-	Warnings, UnreplicatedFiles []string
-	Serving                     bool
+	WouldArchive      bool `json:"would_archive,omitempty"`
+	LacksArchiveStore bool `json:"lacks_archive_store,omitempty"`
+	Running           bool
+	Group             driver.Status
+	Plan              mover.Plan
+	Release           id.Release
+	Problem           string
+	Warnings          []string
+	Serving           bool
 	// Stopped is set if the member's current release is stopped.
 	Stopped                 bool `json:",omitempty"`
 	CopiedBytes, TotalBytes int64

@@ -71,9 +71,6 @@ type Service struct {
 	Problem string `json:"problem,omitempty"`
 	// Warnings are what the tenant should act on, each with the next step.
 	Warnings []string `json:"warnings,omitempty"`
-	// UnreplicatedFiles names some files outside `state` that writes have changed, while they
-	// changed nothing in it. The service is then not redundant, and its primary stays where it is.
-	UnreplicatedFiles []string `json:"unreplicated_files,omitempty"`
 	// ImageDamaged is set while the primary, or for want of one some member, has found no whole image on any node. A deploy then sends it again.
 	ImageDamaged bool `json:"image_damaged,omitempty"`
 	// Asleep is set while the service is idle, and its app is stopped until the next request.
@@ -155,7 +152,7 @@ func (c *Reports) Status() Service {
 		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
 		Connections: best.Connections,
-		Warnings:    best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles, Readers: c.Record.Spec.ReaderKind(),
+		Warnings:    best.Warnings, Readers: c.Record.Spec.ReaderKind(),
 		Archive: best.Archive, Stopped: best.Stopped,
 	}
 	for _, sidecar := range c.Record.Spec.Sidecars {
@@ -224,9 +221,6 @@ func (c *Reports) Status() Service {
 		if c.Reports[m.Node].AwaitsImages {
 			status.Redundant, status.Problem = false, cmp.Or(status.Problem, string(m.Node)+" is fetching the images that a rollback would need")
 		}
-	}
-	if len(status.UnreplicatedFiles) > 0 {
-		status.Redundant, status.Problem = false, cmp.Or(status.Problem, "the app keeps data outside `state`, where it is not replicated")
 	}
 	if from, to, broken := c.brokenLink(status.Members); broken && status.Redundant && f > 0 {
 		status.Redundant, status.Problem = false, cmp.Or(status.Problem, fmt.Sprintf("redundancy is reduced: %s cannot reach %s, whose vote it may need", from, to))

@@ -59,6 +59,9 @@ type Launcher struct {
 	HoldSyncs bool
 	// Reader gives it a network that looks like the primary's, and leads nowhere.
 	Reader bool
+	// ReadOnlyLayers and GuardLayer are for each container's [container.Layer].
+	ReadOnlyLayers bool
+	GuardLayer     func(mount func() error) error
 	// Carry, if set, serves the primary's connections to the services that its spec uses.
 	Carry outbound.Carrier
 	// FindGate returns what holds the primary's calls to the outside.

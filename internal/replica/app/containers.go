@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/layers"
 )
 
 // containers describes the app's container and its sidecars, and returns what their output goes through.
@@ -70,6 +71,12 @@ func (l Launcher) describe(c spec.Sidecar) (container.Config, error) {
 		StopSignal: c.StopSignal, HealthCheck: container.HealthCheck(c.HealthCheck), MadeDirs: l.Spec.MadeInRoot(c),
 		NamedAtEth0: l.Spec.IsNamedAtEth0(c), NamedAtDetour: l.Spec.IsNamedAtDetour(c),
 	}
+	if !c.IsScratch("/") {
+		config.RootScratch = c.RootScratch
+	}
+	if err == nil && l.Spec.HasLayer(c) {
+		config.Layer = container.Layer{Dir: layers.Path(c.Name, img.Digest), ReadOnly: l.ReadOnlyLayers, Guard: l.GuardLayer}
+	}
 	for _, file := range c.Files {
 		source := spec.NestedPath(c.Name, file.Path)
 		config.Files = append(config.Files, container.Directory{Source: source, Target: file.Path})
@@ -87,6 +94,11 @@ func (l Launcher) describe(c spec.Sidecar) (container.Config, error) {
 		config.State = append(config.State, container.Directory{Source: dir.InVolume, Target: dir.Path})
 		for _, scratch := range l.Spec.ScratchIn(dir) {
 			config.Scratch = append(config.Scratch, path.Join(dir.Path, scratch))
+		}
+	}
+	if l.Spec.Layered && l.Spec.SingleDirectory() { // That directory is the volume's root.
+		for _, dir := range config.State {
+			config.Hidden = append(config.Hidden, path.Join(dir.Target, layers.Dir))
 		}
 	}
 	return config, err

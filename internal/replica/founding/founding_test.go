@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -18,7 +19,7 @@ func TestABackupThatHoldsAnAlarmOrLeftoversIsRestoredWithoutThem(t *testing.T) {
 		return testkit.Must(v.Head())
 	}
 	source, restored, backup := newHead(), newHead(), new(bytes.Buffer)
-	testkit.Check(t, statecheck.Alarm{Seen: "a log"}.Store(source))
+	testkit.Check(t, systemfile.Alarm.Store(source, "as 0.4.0 kept one"))
 	testkit.Check(t, statecheck.Leftovers{}.Mark(source, true))
 	testkit.Check(t, tarball.Export(t.Context(), source, volume.SystemInode, backup))
 	testkit.Check(t, RestoreLedger(t.Context(), restored, backup, 1<<20))

@@ -29,6 +29,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -101,7 +102,7 @@ func restoring(head *volume.View) (done func()) {
 // restore leaves nothing out. What lies under a scratch directory was there before that was named, and may have other names.
 func (t *tree) restore(ctx context.Context, stream io.Reader) error {
 	t.restored = true
-	err := tarball.Import(ctx, t.view, stream, tarball.Options{Now: t.now})
+	err := tarball.Import(ctx, t.view, stream, tarball.Options{Now: t.now, LayersDir: layers.Dir})
 	if quota := t.spec.Resources.DiskBytes; errors.Is(err, syscall.ENOSPC) && quota > 0 {
 		return fmt.Errorf("%w (unless the disk is full, the state needs more than a resources.disk of %s: give a spec with more, by --spec)", err, spec.FormatSize(quota))
 	}
@@ -112,7 +113,8 @@ func (t *tree) restore(ctx context.Context, stream io.Reader) error {
 func Grows(old, next spec.Spec) bool {
 	had := old.MadeInState()
 	isNew := func(dir spec.MadeDirectory) bool { return !slices.Contains(had, dir) }
-	return len(added(old, next)) > 0 || slices.ContainsFunc(next.MadeInState(), isNew)
+	nests := old.SingleDirectory() && !next.SingleDirectory()
+	return nests || len(added(old, next))+len(newlyMounted(old, next)) > 0 || slices.ContainsFunc(next.MadeInState(), isNew)
 }
 
 func added(old, next spec.Spec) []spec.Directory {
@@ -131,7 +133,7 @@ func Grow(ctx context.Context, view *volume.View, old, next spec.Spec, img *imag
 		}
 	}
 	for _, dir := range added(old, next) {
-		if err := t.provide(ctx, dir, false); err != nil {
+		if err := t.provide(ctx, dir, dir.InVolume == "."); err != nil {
 			return err
 		}
 	}
@@ -312,6 +314,9 @@ func (t tree) moveRootTo(name string) error {
 		return err
 	}
 	for _, entry := range entries {
+		if entry.Name == layers.Dir {
+			continue
+		}
 		if err := t.view.Rename(volume.RootInode, entry.Name, moved.Inode, entry.Name, 0, t.now); err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -200,12 +199,6 @@ func (l *Leader) handOver(ctx, patience context.Context, h handover) error {
 		if err != nil {
 			return err
 		}
-		noteErased := l.listAtRisk()
-		defer func() {
-			if woundDown || l.cfg.Group.Status().Leader != l.cfg.Self {
-				noteErased()
-			}
-		}()
 		if p.HasStopGrace() {
 			ctx = l.ctx // the caller's deadline does not allow for the grace
 			shippedBefore := p.Stats().BytesShipped
@@ -275,7 +268,6 @@ func (l *Leader) stopApp(patience context.Context) (resume func(), err error) {
 		cancel()
 	}
 	_, resume, err = l.drain(l.ctx, patience, p, drain.Plan{Purpose: drain.Stop, Hold: drain.LongestHold})
-	l.listAtRisk()()
 	if p.HasStopGrace() { // The app goes in any case, so a write that is still running must not cost it its grace.
 		return l.finish(p, resume)
 	}
@@ -312,11 +304,6 @@ func (l *Leader) Pause(ctx context.Context) error {
 // (I3) and a read gets no answer (I2). Both are refused, and then wake the next primary.
 func (l *Leader) sleep() error {
 	return l.drainAndStop(l.ctx, drain.LongestHold, nil, func(*primary.Primary) error {
-		if l.OutsideState().Found() || l.Doubt(0).Found() {
-			l.cfg.KeepAwake() // stopping the app would erase that data
-		} else if l.hasOutdatedAlarm() {
-			l.cfg.KeepAwake() // the next primary would call those files lost
-		}
 		ctx, cancel := context.WithTimeout(l.ctx, drain.LongestHold)
 		defer cancel()
 		for !l.appliedAll() {
@@ -366,13 +353,8 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	if err != nil {
 		return err
 	}
-	noteErased := sync.OnceValue(l.listAtRisk())
-	if next != nil && noteErased() != "" {
-		l.cfg.Memory.erased.Store(&erasure{next.Release.Number, noteErased()})
-	}
 	// Sleep is called off if the member has woken, and the app must then be left running.
 	if p.HasStopGrace() && (next != nil || !l.cfg.Awake()) {
-		noteErased()
 		if resume, err = l.finish(p, resume); err == nil && next == nil {
 			err = p.LeaveToSnapshots()
 		}
@@ -392,7 +374,6 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	if !stopping {
 		return ErrUndrained
 	}
-	noteErased()
 	<-p.Done()
 	return nil
 }

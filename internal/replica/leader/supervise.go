@@ -1,16 +1,18 @@
 package leader
 
 import (
+	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
-	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
@@ -62,22 +64,10 @@ func (l *Leader) report(kind, message string) {
 	notify.Wake(l.appFailed)
 }
 
-// watchedLaunch returns how a primary starts its app: under a watcher that notices a wrong `state`.
-func (l *Leader) watchedLaunch(
+// judgedLaunch returns how a primary starts its app, which counts as healthy only once judge has passed its start.
+func (l *Leader) judgedLaunch(
 	code release.Release, launcher app.Launcher, mount sandbox.Mount, judge func(capture.Stats) error,
 ) func() (primary.App, error) {
-	stats := func() (s primary.Stats) {
-		if p := l.Primary(); p != nil {
-			s = p.Stats()
-		}
-		return s
-	}
-	watcher := statecheck.New(statecheck.Config{
-		Spec: launcher.Spec, Mount: mount, HasData: l.hasData, Report: l.reportAlarm,
-		Writes:  func() uint64 { return stats().Writes },
-		Sockets: func() uint64 { return stats().Sockets },
-	})
-	l.watcher.Store(watcher)
 	launcher.EarlyExits = new(app.EarlyExits)
 	onOwnData := l.hasData() && !l.cfg.Sandbox.Creating()
 	// The mount's figures show a start only until requests have added to them.
@@ -105,7 +95,7 @@ func (l *Leader) watchedLaunch(
 			l.cfg.Sandbox.Record("started-early", fmt.Sprintf("the app has made %d ms of its start beforehand",
 				headStart.Milliseconds()))
 		}
-		return watcher.Watch(started, func() error {
+		return &judged{App: started, verdict: func() error {
 			l.cfg.Memory.startTook.Store(int64(headStart + time.Since(executed)))
 			l.cfg.Sandbox.Record("app-ready", fmt.Sprintf("the app was ready %d ms after its container, which took %d ms",
 				time.Since(executed).Milliseconds(), executed.Sub(began).Milliseconds()))
@@ -114,27 +104,29 @@ func (l *Leader) watchedLaunch(
 				noteStart()
 			}
 			return err
-		}), nil
+		}}, nil
 	}
 }
 
-func (l *Leader) hasData() bool { return l.cfg.Store.Stats().DataBytes > 0 }
-
-// OutsideState returns the data that only the running app's container holds.
-func (l *Leader) OutsideState() statecheck.Finding {
-	if l.Primary() == nil {
-		return statecheck.Finding{}
-	}
-	return l.watcher.Load().Check()
+// judged is an app whose first start counts only if verdict returns nil.
+type judged struct {
+	primary.App
+	verdict func() error
+	passed  atomic.Bool
 }
 
-// DoubtAge is how old a [Leader.Doubt] may be, unless the app is about to be stopped.
-const DoubtAge = 10 * time.Second
-
-// Doubt returns files that only the running app's container holds, and that may be data.
-func (l *Leader) Doubt(maxAge time.Duration) statecheck.Doubt {
-	if l.Primary() == nil {
-		return statecheck.Doubt{}
+// WaitHealthy is the app's own, and the first to succeed also asks for the verdict.
+func (a *judged) WaitHealthy(ctx context.Context) error {
+	if err := a.App.WaitHealthy(ctx); err != nil || a.passed.Load() {
+		return err
 	}
-	return l.watcher.Load().Doubt(maxAge)
+	err := a.verdict()
+	a.passed.Store(err == nil)
+	return err
+}
+
+func (l *Leader) hasData() bool {
+	view := l.cfg.Store.Volume.View()
+	defer view.Close()
+	return l.cfg.Store.Stats().DataBytes > 0 && layout.HasData(view)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
-	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 )
@@ -90,13 +89,7 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	if v.lead != nil {
 		r.Plan, r.AwaitsPermit = v.store.Plan(), v.lead.Reconciler.AwaitsPermit()
 		r.Warnings, noRoom = append(r.Warnings, v.lead.Reconciler.RoomWarnings()...), v.lead.Reconciler.OwnRoom()
-		if outside := v.lead.OutsideState(); outside.Found() {
-			r.Redundant, r.UnreplicatedFiles, r.Warnings = false, outside.Files, append(r.Warnings, outside.Warning())
-		} else if doubt := v.lead.Doubt(leader.DoubtAge); doubt.Found() {
-			r.Warnings = append(r.Warnings, doubt.Warning())
-		} else if alarm := v.lead.Alarm(); alarm.Seen != "" {
-			r.Warnings = append(r.Warnings, alarm.Warning())
-		}
+		r.Warnings = append(r.Warnings, v.lead.FileWarnings()...)
 	}
 	if problem := m.wentBack(v); problem != "" {
 		r.Redundant, r.Problem = false, problem

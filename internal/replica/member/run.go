@@ -252,7 +252,8 @@ func (r *run) Apply(committed driver.Entry) error {
 	}
 	switch kind {
 	case entry.Part:
-		if !finishing {
+		onlyLitters := v.lead != nil && v.lead.OnlyLitters()
+		if !finishing && !onlyLitters {
 			r.Use(1)
 		}
 	case entry.Plan, entry.Placement, entry.Tombstone:

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -35,11 +36,11 @@ type sharedMount struct {
 func (r *Reader) newMount(in *instance, dir string, view *volume.View) (_ *sharedMount, err error) {
 	m := &sharedMount{view: view}
 	m.containers.Store(1)
-	if m.Mount, err = capture.New(dir, view, capture.Options{
+	if m.Mount, err = capture.New(dir, view, layout.ForLayers(in.launcher.Spec, capture.Options{
 		Follow: true, Locks: in.live, Disposable: in.launcher.Spec.Disposable, UnnamedCompanions: true,
 		MaxPrivateBytes: maxPrivateBytes, Reads: r.cfg.Reads, Logger: r.cfg.Logger,
 		Processes: func() ([]int, error) { return m.running.Load().Pids() },
-	}); err != nil {
+	})); err != nil {
 		view.Close()
 		return nil, err
 	}

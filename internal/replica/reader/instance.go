@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -34,7 +35,8 @@ type instance struct {
 	stop     context.CancelFunc
 	// setUpSawState says that making its container looked at files which may change, say along its PATH.
 	setUpSawState bool
-	startedIn     time.Duration // from running its app until that was healthy
+	startedIn     time.Duration             // from running its app until that was healthy
+	madeAtStart   map[container.Change]bool // what a live reader had in memory when it became healthy
 	mount         *sharedMount
 	app           *app.App
 
@@ -101,7 +103,7 @@ func (r *Reader) newInstance(now time.Time, needed chan struct{}) *instance {
 		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now, needed: needed,
 		at: r.newest, moved: now, reads: make(map[*read]struct{}),
 	}
-	in.launcher.Reader = true
+	in.launcher.Reader, in.launcher.ReadOnlyLayers = true, in.live && in.launcher.Spec.Layered
 	in.ctx, in.stop = context.WithCancel(r.ctx)
 	r.alive++
 	r.created++
@@ -175,7 +177,7 @@ func (r *Reader) runApp(in *instance, held []locks.Lock) (err error) {
 		r.goroutines.Go(func() { r.watchTrap(in) })
 	}
 	stopReleasing := r.releaseLocksWithPrimary(in.mount.Mount, held)
-	took, err := awaitReady(in)
+	took, err := r.awaitReady(in)
 	if stopReleasing(); err != nil {
 		return err
 	}
@@ -221,12 +223,12 @@ func (r *Reader) releaseLocksWithPrimary(mount *capture.Mount, held []locks.Lock
 var errLocksShutOut = errors.New("it did not start while the primary's locks were held")
 
 // awaitReady returns when the app may answer, and how long it took to become healthy.
-func awaitReady(in *instance) (took time.Duration, err error) {
+func (r *Reader) awaitReady(in *instance) (took time.Duration, err error) {
 	err = in.app.WaitHealthy(in.ctx)
 	took = time.Since(in.born)
 	switch {
 	case err == nil:
-		return took, in.check(judge(in.mount.Settle()))
+		return took, in.check(r.settle(in))
 	case !in.live:
 		return took, err
 	}
@@ -325,7 +327,7 @@ func eventKind(in *instance) string {
 	switch {
 	case tampered && in.live, errors.Is(in.fault, errLocksShutOut):
 		return EventDemoted
-	case tampered, errors.Is(in.fault, capture.ErrFileReplaced):
+	case tampered, errors.Is(in.fault, capture.ErrFileReplaced), errors.Is(in.fault, capture.ErrLayerChanged):
 		return EventRestarted
 	}
 	return EventFailed

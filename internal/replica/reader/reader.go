@@ -34,6 +34,8 @@
 //     because the counters by which a store notices changes could then collide with the primary's.
 //     So it may change a disposable file in other ways too, if it has closed the file by the end
 //     of its start-up and by each move. Otherwise it is demoted, or replaced. It may make no socket there.
+//  7. It is replaced if anything that it has looked at outside `state` changes, or if it keeps a temporary file
+//     there (layer.go).
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
 // one goroutine, the supervisor, that decides all of this, one for each mount, and

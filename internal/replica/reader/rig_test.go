@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -56,7 +57,7 @@ func imageOf(t testing.TB, a images.App, args ...string) *image.Image {
 	check(t, err)
 	root := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(root, "app"), code, 0o755))
-	return &image.Image{Root: root, Entrypoint: []string{"/app"}, Cmd: args}
+	return &image.Image{Digest: "sha256:0", Root: root, Entrypoint: []string{"/app"}, Cmd: args}
 }
 
 // rig is a primary's container and a Reader on one volume, as at a primary's site.
@@ -77,6 +78,11 @@ type rig struct {
 // newRig takes the environment as NAME=value.
 func newRig(t testing.TB, img *image.Image, kind spec.Readers, env ...string) *rig {
 	t.Helper()
+	return newRigWith(t, img, kind, func(*spec.Spec) {}, env...)
+}
+
+func newRigWith(t testing.TB, img *image.Image, kind spec.Readers, adjust func(*spec.Spec), env ...string) *rig {
+	t.Helper()
 	g, dir := &rig{t: t}, t.TempDir()
 	runtime, err := container.NewRuntime(filepath.Join(dir, "containers"), slog.New(slog.DiscardHandler))
 	check(t, err)
@@ -88,9 +94,6 @@ func newRig(t testing.TB, img *image.Image, kind spec.Readers, env ...string) *r
 	t.Cleanup(func() { check(t, g.volume.Close()) })
 	g.head, err = g.volume.Head()
 	check(t, err)
-	g.mount, err = capture.New(filepath.Join(dir, "primary"), g.head, capture.Options{Locks: kind == spec.ReadersLive})
-	check(t, err)
-	t.Cleanup(func() { check(t, g.mount.Close()) })
 
 	service := spec.Default()
 	service.Name, service.Port, service.State, service.Readers, service.Env = "test", 8080, spec.Paths{"/data"}, kind, map[string]string{}
@@ -99,6 +102,11 @@ func newRig(t testing.TB, img *image.Image, kind spec.Readers, env ...string) *r
 		name, value, _ := strings.Cut(setting, "=")
 		service.Env[name] = value
 	}
+	adjust(&service)
+	options := layout.ForLayers(service, capture.Options{Locks: kind == spec.ReadersLive})
+	g.mount, err = capture.New(filepath.Join(dir, "primary"), g.head, options)
+	check(t, err)
+	t.Cleanup(func() { check(t, g.mount.Close()) })
 	g.Reader = New(Config{
 		Volume:   g.volume,
 		Launcher: app.Launcher{Runtime: runtime, Image: img, Spec: service, Spool: spool, Output: g.output.From("app")},

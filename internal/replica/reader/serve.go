@@ -85,7 +85,7 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 		err = errServerError
 	}
 	// Another read may have made a change that this one saw, so every answer is checked.
-	verdict := rd.in.check(judge(rd.in.mount.Tamperings()))
+	verdict := rd.in.check(rd.in.tamperings())
 	if r.finish(rd, isServerError, err, verdict); err != nil || verdict != nil {
 		if answer != nil {
 			answer.Body.Close()

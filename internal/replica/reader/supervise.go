@@ -164,7 +164,9 @@ func (r *Reader) advance(in *instance) {
 	if err == nil {
 		expectsNewPrimary := r.spare != nil
 		r.mu.Unlock()
-		err = moveMount(in.mount.Mount, view, report, expectsNewPrimary)
+		if err = in.checkKeepsNoCache(); err == nil {
+			err = moveMount(in.mount.Mount, view, report, expectsNewPrimary)
+		}
 		view.Close()
 		r.mu.Lock()
 	}

@@ -44,7 +44,7 @@ func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left boo
 	if !short || r.shortSince.IsZero() {
 		r.shortSince = time.Now()
 	}
-	if time.Since(r.shortSince) < mover.ReplaceCopyAfter || g.DataAtRisk != "" {
+	if time.Since(r.shortSince) < mover.ReplaceCopyAfter {
 		return false
 	}
 	r.shortSince = time.Now()

@@ -37,7 +37,7 @@ func (r *Reconciler) keepWatchingLimp() {
 
 func (r *Reconciler) leaveLimpingNode(ctx context.Context) error {
 	g := r.survey()
-	if mayLeave := g.DataAtRisk == "" && !g.Undrainable; !mayLeave || !r.cfg.Awake() {
+	if g.Undrainable || !r.cfg.Awake() {
 		return nil
 	}
 	if p := r.cfg.Leader.Primary(); p != nil && p.RunsJob() { // Nothing would run it again.

@@ -18,7 +18,6 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
-	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -252,13 +251,7 @@ func holding(n mover.Node, stateBytes int64) placement.Holding {
 
 // obstacle says why the group can take no new plan.
 func (r *Reconciler) obstacle(g mover.Group) string {
-	doubt := r.cfg.Leader.Doubt(leader.DoubtAge)
-	switch {
-	case g.DataAtRisk != "":
-		return g.DataAtRisk
-	case doubt.Found():
-		return doubt.String()
-	case r.cfg.Leader.AwaitsFirstStart(): // which tells what a move would cost
+	if r.cfg.Leader.AwaitsFirstStart() { // which tells what a move would cost
 		return "the app is starting"
 	}
 	return g.Obstacle()

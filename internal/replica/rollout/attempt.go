@@ -95,13 +95,22 @@ func (r *Rollout) attempt(pending release.Release) error {
 	if err := r.cfg.CheckInstances(pending); err != nil { // More may have been made while it was being accepted.
 		return &operator.AppError{Err: err}
 	}
-	succession, err := r.rehearse(pending)
+	change, err := r.changeFor(pending)
 	if err != nil {
 		return err
 	}
-	early := r.warmUp(pending)
+	check, err := r.checkLayers(pending, change)
+	if err != nil {
+		return err
+	}
+	succession, err := r.rehearse(pending, change)
+	if err != nil {
+		return err
+	}
+	early := r.warmUp(pending, change)
 	r.enter("starting the new release", "release-switching", pending)
-	if err := r.switchTo(pending, succession); err != nil && early && !errors.Is(err, drain.ErrStillWriting) {
+	err = r.switchTo(pending, succession, check)
+	if err != nil && early && !errors.Is(err, drain.ErrStillWriting) {
 		// The wait may be at fault, so the next attempt has none.
 		r.cfg.Store.Standby.StandDown()
 		return errors.New("after an early start: " + err.Error())
@@ -164,13 +173,17 @@ func (r *Rollout) checkRoomForCut(cutBytes int64) error {
 
 // warmUp prepares the mount on which a busy service's next release will start.
 // It reports whether it has started a slow app there.
-func (r *Rollout) warmUp(pending release.Release) (early bool) {
+func (r *Rollout) warmUp(pending release.Release, change layout.Change) (early bool) {
 	need, patience := standby.Need{Quiet: !r.cfg.Busy()}, standby.Patience
 	if need.Early = pending.Attempts == 0 && r.cfg.Leader.StartsEarly(pending.Spec, !need.Quiet); need.Early {
 		patience += pending.Spec.Limits.StartTimeout
 	}
-	if need.Quiet && !need.Early || layout.Grows(r.history().Current().Spec, pending.Spec) {
+	if need.Quiet && !need.Early || change.Rearranges() {
 		return false
+	}
+	if need.Early && change.Old.Layered { // A standby cannot make the layer of a new image.
+		provide := func(head *volume.View) error { return layout.MakeLayers(head, change.Next, change.Image) }
+		need.Early = r.cfg.Leader.Amend(r.ctx, provide) == nil
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
@@ -189,12 +202,13 @@ func (r *Rollout) mayCall(pending release.Release) bool {
 }
 
 // switchTo returns nil once a release's first cut has committed.
-func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succession) (err error) {
+func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succession, check layerCheck) (err error) {
 	var output app.Output
 	running, ended := context.WithCancelCause(r.ctx)
 	defer ended(nil)
 	trial := &leader.Trial{Release: pending, Calls: r.mayCall(pending), Output: output.From(sandbox.Primary), Ended: ended}
 	trial.TakesOverAtCall = pending.Spec.Outbound && layout.Grows(r.history().Current().Spec, pending.Spec)
+	trial.Change, trial.Vet = check.change, check.vet
 	trial.Judge = func(atStart capture.Stats) error {
 		succession := succession
 		atStart = r.cfg.Leader.WithoutLeftovers(atStart)

@@ -27,14 +27,14 @@ const whileStopped = "A stopped service has no other start by which to try the c
 	"to start, use `driftwell deploy --secrets`, which starts it, or else --skip-rehearsal with --force"
 
 // rehearse gives a release its rehearsal, if it is to have one, and returns what its trial start is compared with.
-func (r *Rollout) rehearse(pending release.Release) (succession statecheck.Succession, _ error) {
+func (r *Rollout) rehearse(pending release.Release, change layout.Change) (succession statecheck.Succession, _ error) {
 	if pending.Unrehearsed {
 		return r.cfg.Leader.Succession(pending, r.rehearseCurrent), nil
 	}
 	r.enter("rehearsing on a private copy of the state", "release-rehearsing", pending)
 	var output app.Output
 	var atStart capture.Stats
-	unhealthy, err := r.runPrivately(pending, &output, func(run privateRun) error {
+	unhealthy, err := r.runPrivately(pending, change, &output, func(run privateRun) error {
 		err := run.await(r.ctx, func() bool { return false }, r.mayCall(pending))
 		if err != nil {
 			return err
@@ -73,7 +73,7 @@ func (r *Rollout) successionFor(pending release.Release, atStart capture.Stats) 
 // rehearseCurrent is a [leader.Rehearse]. It needs to see no more of an app that has found its data.
 func (r *Rollout) rehearseCurrent(current release.Release) (atStart capture.Stats, _ error) {
 	r.phase.Store(new("seeing how the current release opens its data"))
-	unhealthy, err := r.runPrivately(current, new(app.Output), func(run privateRun) error {
+	unhealthy, err := r.runPrivately(current, noChange(current), new(app.Output), func(run privateRun) error {
 		defer func() { atStart = run.mount.Stats() }()
 		return run.await(r.ctx, func() bool { return run.mount.Stats().Found > 0 }, true)
 	})
@@ -82,14 +82,14 @@ func (r *Rollout) rehearseCurrent(current release.Release) (atStart capture.Stat
 
 // privateRun is an app on a private view of the committed state.
 type privateRun struct {
-	app   statecheck.App
+	app   primary.App
 	mount sandbox.Mount
 	view  *volume.View
 }
 
 // runPrivately starts a release for watch, and throws away whatever it writes. unhealthy is the release's own fault.
 func (r *Rollout) runPrivately(
-	code release.Release, output *app.Output, watch func(privateRun) error,
+	code release.Release, change layout.Change, output *app.Output, watch func(privateRun) error,
 ) (unhealthy, err error) {
 	box := r.cfg.Sandbox
 	launcher, err := r.cfg.Store.Launcher(r.ctx, code, sandbox.Rehearsal)
@@ -103,11 +103,12 @@ func (r *Rollout) runPrivately(
 	defer view.Close()
 	launcher.DeployJobs = deployjobs.In(view, code.Spec, launcher.Image)
 	view.SetQuota(code.Spec.Resources.DiskBytes)
-	if err := layout.Grow(r.ctx, view, r.history().Current().Spec, code.Spec, launcher.Image); err != nil {
+	change.Image = launcher.Image
+	if err := change.Apply(r.ctx, view); err != nil {
 		return err, nil
 	}
 	options := capture.Options{OverdraftBytes: capture.UsualOverdraftBytes, Crowded: r.cfg.Space.Crowded}
-	mount, err := box.Mount(sandbox.Rehearsal, view, options)
+	mount, err := box.Mount(sandbox.Rehearsal, view, layout.ForLayers(code.Spec, options))
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,8 @@ func (r *Rollout) RehearseRestored(ctx context.Context) error {
 	ctx, stop := notify.Either(ctx, r.ctx)
 	defer stop()
 	var output app.Output
-	unhealthy, err := r.runPrivately(r.history().Current(), &output, func(run privateRun) error {
+	current := r.history().Current()
+	unhealthy, err := r.runPrivately(current, noChange(current), &output, func(run privateRun) error {
 		return run.await(ctx, func() bool { return false }, true)
 	})
 	switch {

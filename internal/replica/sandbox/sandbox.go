@@ -29,7 +29,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/standby"
-	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/writelog"
@@ -63,7 +62,7 @@ type Platform interface {
 	Mount(dir string, view *volume.View, options capture.Options) (Mount, error)
 	// Standby may fail with [errors.ErrUnsupported]. Primaries then start on a new Mount.
 	Standby(dir string, v *volume.Volume, options capture.Options) (*capture.Standby, error)
-	Start(launcher app.Launcher, state Mount) (statecheck.App, error)
+	Start(launcher app.Launcher, state Mount) (primary.App, error)
 }
 
 // Linux is the real Platform.
@@ -89,7 +88,7 @@ func (l Linux) Standby(dir string, v *volume.Volume, options capture.Options) (*
 }
 
 // Start implements [Platform].
-func (Linux) Start(launcher app.Launcher, state Mount) (statecheck.App, error) {
+func (Linux) Start(launcher app.Launcher, state Mount) (primary.App, error) {
 	if promoted, ok := state.(*standby.Promoted); ok {
 		return promoted.Start(launcher)
 	}

@@ -46,7 +46,7 @@ func (w waitingApp) close() error {
 
 // canWait reports whether a spec has a container that can be set up without looking inside the state.
 func canWait(declared spec.Spec) bool {
-	return !declared.Stopped && len(declared.Scratch) == 0 && declared.SingleDirectory()
+	return !declared.Stopped && len(declared.Scratch) == 0 && (declared.SingleDirectory() || !declared.HasState())
 }
 
 // CanStartEarly reports whether a spec lets its app be started before it is needed.
@@ -55,7 +55,7 @@ func CanStartEarly(declared spec.Spec) bool {
 }
 
 // createContainer gives m a container that suits launcher, if it can. It does not hold the
-// Keeper's lock meanwhile, so that a promotion need not wait.
+// Keeper's lock meanwhile, except to mount a layer, so that a promotion need not wait.
 //
 // A container whose setting up looks inside the state, say for its working directory or along
 // its PATH, would have seen files that have changed by the time it runs. So it is not kept.
@@ -79,6 +79,11 @@ func (k *Keeper) createContainer(m *mount, launcher app.Launcher) {
 	}
 	refusals := m.Refusals()
 	launcher.HeldFor = m.HeldFor
+	// After a promotion, this mount would take the work directory from the primary's own overlay.
+	launcher.GuardLayer = func(mount func() error) (err error) {
+		gone := k.use(m, func() error { err = m.MountLayer(mount); return nil })
+		return errors.Join(gone, err)
+	}
 	created, err := launcher.Create(m.Dir())
 	spare := waitingApp{App: created, release: launcher.Release, untried: launcher.Untried}
 	if err == nil && m.Refusals() == refusals {

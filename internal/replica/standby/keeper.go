@@ -108,7 +108,7 @@ type mount struct {
 // suits compares the options that come from a release's spec.
 func (m *mount) suits(options capture.Options) bool {
 	return m.options.Locks == options.Locks && m.options.LayersDir == options.LayersDir &&
-		slices.Equal(m.options.Disposable, options.Disposable)
+		m.options.Litter == options.Litter && slices.Equal(m.options.Disposable, options.Disposable)
 }
 
 // NewKeeper returns a Keeper that is not standing by. It must be closed before the volume is.

@@ -1,3 +1,7 @@
+// Package statecheck notices a new release that does not find its data: one that becomes healthy without looking at
+// the existing state. That is a sign and not proof, so whatever it holds back can be forced.
+//
+// It starts no goroutines.
 package statecheck
 
 import (

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
@@ -59,10 +60,10 @@ func (s *Store) StandByFor(ctx context.Context, pending release.Release, need st
 }
 
 func (s *Store) mountOptions(declared spec.Spec) capture.Options {
-	return capture.Options{
+	return layout.ForLayers(declared, capture.Options{
 		Locks: declared.WatchesLocks(), Disposable: declared.Disposable, OverdraftBytes: capture.UsualOverdraftBytes,
 		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger,
-	}
+	})
 }
 
 // mountHead opens the volume's writable view and mounts it, by promoting the standby if there is one.

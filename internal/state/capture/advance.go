@@ -87,7 +87,7 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 		m.fs.fail(fmt.Errorf("advance to version %d: %w", to.Version(), err))
 		return m.fs.err()
 	}
-	return cmp.Or(m.checkOpenFiles(changes), m.holdLocks(primary.Held))
+	return cmp.Or(m.fs.checkShown(changes), m.checkOpenFiles(changes), m.holdLocks(primary.Held))
 }
 
 // updateTracked brings the list of a following mount's open files up to date. The caller holds flushMu.

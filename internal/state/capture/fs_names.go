@@ -14,6 +14,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	if name == "." || name == ".." {
 		return fs.lookUpByHandle(in, name, out)
 	}
+	if fs.leadsIntoLayers(volume.Inode(in.NodeId), name) {
+		return fs.lookUpInLayers(in, name, out)
+	}
 	if fs.refusesAccess(in) {
 		return fuse.EACCES
 	}
@@ -22,10 +25,22 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		defer fs.gate.RUnlock()
 	}
 	attr, err := fs.view.Lookup(volume.Inode(in.NodeId), name)
-	if err == nil {
-		return fs.answerLookup(in, attr, name, out)
+	if err != nil {
+		fs.lookups.Add(1)
+		return fs.answerAbsence(in, err, out)
 	}
-	fs.lookups.Add(1)
+	fs.noteLookup(volume.Inode(in.NodeId), attr.Inode)
+	status := fs.answerLookup(in, attr, name, out)
+	if status.Ok() {
+		if fs.lookups.Add(1); attr.IsRegular() {
+			fs.files.Add(1)
+			fs.noteFound(attr.Inode)
+		}
+	}
+	return status
+}
+
+func (fs *fileSystem) answerAbsence(in *fuse.InHeader, err error, out *fuse.EntryOut) fuse.Status {
 	fs.keeper.movedOn(in.Pid)
 	if status := fs.status(err); status != fuse.ENOENT {
 		return status
@@ -36,7 +51,6 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 
 func (fs *fileSystem) answerLookup(in *fuse.InHeader, attr volume.Attr, name string, out *fuse.EntryOut) fuse.Status {
 	dir, claimed := volume.Inode(in.NodeId), false
-	fs.noteLookup(dir, attr.Inode)
 	status := fs.enterFound(attr, dir, name, out, func() fuse.Status {
 		if claimed = true; fs.err() != nil {
 			return fuse.EIO
@@ -46,13 +60,14 @@ func (fs *fileSystem) answerLookup(in *fuse.InHeader, attr volume.Attr, name str
 	if !claimed {
 		fs.keeper.movedOn(in.Pid)
 	}
-	if status.Ok() {
-		if fs.lookups.Add(1); attr.IsRegular() {
-			fs.files.Add(1)
-			fs.noteFound(attr.Inode)
-		}
-	}
 	return status
+}
+
+// noteMade passes over what a standby makes, since the head that it becomes numbers its files differently.
+func (fs *fileSystem) noteMade(inode volume.Inode) {
+	if !fs.standingBy.Load() {
+		fs.firstMade.CompareAndSwap(0, uint64(inode))
+	}
 }
 
 // noteFound counts a file that is older than the mount. A view numbers its new files upwards from above all others.
@@ -96,7 +111,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 			return err
 		}
 		fs.outdateAttrs(volume.Inode(in.NodeId))
-		fs.firstMade.CompareAndSwap(0, uint64(attr.Inode))
+		fs.noteMade(attr.Inode)
 		defer fs.noteCreation(attr)
 		defer fs.nodes.touch(attr.Inode)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
@@ -107,14 +122,16 @@ func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	if fs.nodes.crowded() {
 		return errTooManyOpen
 	}
-	fs.warming.hot() // so that this file, which is open at once, cannot be among those to fill
+	fs.listHot() // so that this file, which is open at once, cannot be among those to fill
 	create := fs.create
 	if fs.makesUnnamed(name, in.Flags) {
 		create = fs.createUnnamed
 	}
 	status := create(&in.InHeader, name, volume.NewFile{Mode: syscall.S_IFREG | in.Mode&0o7777}, &out.EntryOut)
 	if status.Ok() {
-		fs.files.Add(1)
+		if !fs.isLayerNode(volume.Inode(in.NodeId)) {
+			fs.files.Add(1)
+		}
 		out.OpenOut = fs.open(volume.Inode(out.NodeId), in.Flags)
 	}
 	return status
@@ -184,6 +201,8 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	fromDir, toDir := volume.Inode(in.NodeId), volume.Inode(in.Newdir)
 	return fs.change(func(now int64) error {
 		defer fs.outdateAttrs(toDir)
+		defer fs.noteArrival(fromDir, from) // A whiteout or an exchange leaves a file there.
+		defer fs.noteArrival(toDir, to)
 		return fs.displace(in.Pid, fromDir, from, func() error {
 			return fs.displace(in.Pid, toDir, to, func() error { return fs.rename(in, from, to, now) })
 		})
@@ -231,7 +250,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 		out.Fh = markerHandle
 		return fuse.OK
 	}
-	if !fs.admitsVisitor(&in.InHeader) {
+	if !fs.isLayerNode(volume.Inode(in.NodeId)) && !fs.admitsVisitor(&in.InHeader) {
 		return fuse.EACCES
 	}
 	if fs.nodes.crowded() {

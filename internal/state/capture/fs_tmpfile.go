@@ -20,7 +20,7 @@ func (fs *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.Cr
 	if fs.stillFull() && !fs.grant(0, false) {
 		return fuse.Status(syscall.ENOSPC)
 	}
-	fs.warming.hot() // so that this file, which is open at once, cannot be among those to fill
+	fs.listHot() // so that this file, which is open at once, cannot be among those to fill
 	status := fs.change(func(now int64) error { return fs.makeTmpfile(in, now, &out.EntryOut) })
 	if status.Ok() {
 		out.OpenOut = fs.open(volume.Inode(out.NodeId), in.Flags)
@@ -39,7 +39,7 @@ func (fs *fileSystem) makeTmpfile(in *fuse.CreateIn, now int64, out *fuse.EntryO
 	if err := fs.enter(attr, dir, fmt.Sprint("#", attr.Inode), out); err != nil { // as /proc shows it
 		return err
 	}
-	fs.firstMade.CompareAndSwap(0, uint64(attr.Inode))
+	fs.noteMade(attr.Inode)
 	fs.nodes.withNode(attr.Inode, func(n *node) { n.touched, n.bornUnnamed = true, true })
 	if in.Flags&syscall.O_EXCL != 0 {
 		fs.nodes.orphan(attr.Inode)

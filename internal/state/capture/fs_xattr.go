@@ -91,7 +91,8 @@ func (fs *fileSystem) editXattrs(in *fuse.InHeader, name string, edit func(map[s
 			changed = !maps.Equal(before, all)
 			return err
 		})
-		if err == nil && changed {
+		isOverlays := strings.HasPrefix(name, "user.overlay.") && fs.isLayerNode(inode)
+		if err == nil && changed && !isOverlays {
 			fs.noteTampering("changed the extended attributes of", inode)
 		}
 		return err

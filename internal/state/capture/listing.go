@@ -28,6 +28,9 @@ type listCursor struct {
 // readDir relies on the kernel to send one request at a time for a handle.
 func (fs *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry) (fits bool)) fuse.Status {
 	dir := volume.Inode(in.NodeId)
+	if fs.isLayerNode(dir) && !fs.isProbe(&in.InHeader) {
+		fs.show(dir, wholeListing)
+	}
 	var h handle
 	fs.nodes.withHandle(in.Fh, func(open *handle) { h = *open })
 	if h.entries == nil || in.Offset == 0 || in.Offset < h.cursor.first {
@@ -76,7 +79,7 @@ func (fs *fileSystem) readStep(in *fuse.ReadIn, h *handle) fuse.Status {
 	if h.cursor.ended = len(more) < step; !h.cursor.ended {
 		h.cursor.after = more[step-1].Name
 	}
-	if h.entries = append(h.entries, more...); !fs.nodes.keepListing(in.Fh, h.entries) {
+	if h.entries = append(h.entries, fs.withoutLayers(h.inode, more)...); !fs.nodes.keepListing(in.Fh, h.entries) {
 		return errTooManyOpen
 	}
 	fs.nodes.withHandle(in.Fh, func(open *handle) { open.cursor = h.cursor })

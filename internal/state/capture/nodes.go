@@ -32,6 +32,7 @@ type node struct {
 	orphan  bool
 	scan    scan
 
+	inLayers    bool // see [fileSystem.isLayerNode]
 	bornUnnamed bool // made with O_TMPFILE
 	syncsWrites bool // see [fileSystem.expectSyncedWrites]
 
@@ -57,7 +58,8 @@ type handle struct {
 
 // nodeTable is what the kernel holds of a mount. It is safe for concurrent use.
 type nodeTable struct {
-	trackAll    bool   // files that are open only for reading matter too, for their locks
+	trackAll    bool // files that are open only for reading matter too, for their locks
+	layersDir   string
 	notesRoutes bool   // it is a live reader's
 	opened      signal // raised when a file is first tracked
 	pinOrphaned signal // raised when a pinned file loses its last name
@@ -81,6 +83,7 @@ type nodeTable struct {
 func newNodeTable(opts Options) *nodeTable {
 	return &nodeTable{
 		trackAll:    opts.Locks,
+		layersDir:   opts.LayersDir,
 		notesRoutes: opts.Locks && opts.Follow,
 		opened:      newSignal(),
 		pinOrphaned: newSignal(),
@@ -128,6 +131,8 @@ func (t *nodeTable) count(attr volume.Attr, dir volume.Inode, name string) (firs
 			t.noteRoute(n.dir) // It can still be opened there, with no further lookup.
 		}
 		n.dir, n.name, n.displaced = dir, name, false
+		parent := t.nodes[dir]
+		n.inLayers = parent != nil && parent.inLayers || dir == volume.RootInode && name == t.layersDir
 		n.orphan = n.orphan && !t.notesRoutes // A move gives back what a live reader has removed.
 	}
 	n.lookups++

@@ -93,7 +93,7 @@ func (m *Mount) prefetchTree() {
 	files, bytes := 0, 0
 	for dirs := []volume.Inode{volume.RootInode}; len(dirs) > 0; dirs = dirs[1:] {
 		entries, _ := m.fs.view.ReadDir(dirs[0], "", maxTreeFiles-files) // a directory that is gone has none
-		for batch := range slices.Chunk(entries, batchEntries) {
+		for batch := range slices.Chunk(m.fs.withoutLayers(dirs[0], slices.Clone(entries)), batchEntries) {
 			if m.fs.err() != nil || bytes >= maxTreeBytes {
 				return
 			}
@@ -120,7 +120,7 @@ func (fs *fileSystem) nextBatch(dir volume.Inode) (batch []volume.Entry) {
 		next = entries[len(entries)-1].Name
 	}
 	fs.nodes.withNode(dir, func(n *node) { n.cursor.after = next })
-	for _, e := range entries {
+	for _, e := range fs.withoutLayers(dir, entries) {
 		if n, known := fs.nodes.get(e.Inode); !known || n.staleAttrs && n.handles == 0 {
 			batch = append(batch, e)
 		}

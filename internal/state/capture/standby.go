@@ -27,7 +27,7 @@ const (
 // volume, and keeps chosen blocks in the kernel's page cache, so that the app finds them
 // there after [Standby.Promote]. It is not safe for concurrent use.
 //
-// Nobody may look up a name before that, so the kernel has no names to keep up to date. It
+// Nobody may look up a name of the state before that (for layers, see layers_standby.go), so the kernel has no names to keep up to date. It
 // knows only the files that the flusher has pinned, by their inode numbers, and it forgets
 // one, pages and all, when that is unpinned. Small files are left out: prefetching makes
 // them no slower cold than warm.
@@ -169,7 +169,7 @@ func spansOf(extents []volume.Extent, drop bool) (spans []span) {
 
 // CatchUp moves the standby to the committed version. After an error it can only be closed.
 func (s *Standby) CatchUp() error {
-	changes, err := s.mount.fs.view.Advance(nil)
+	changes, err := s.mount.advanceView(nil)
 	if err != nil {
 		return err
 	}
@@ -178,6 +178,9 @@ func (s *Standby) CatchUp() error {
 
 // follow brings the kernel into line with changes to the view, and has refresh see to the pages.
 func (s *Standby) follow(changes []volume.Change, refresh func([]span) error) error {
+	if err := s.mount.fs.followLayers(changes); err != nil {
+		return err
+	}
 	var shrunk, touched []volume.Inode
 	var changed, ends []volume.Extent
 	for _, c := range changes {
@@ -325,11 +328,16 @@ func (s *Standby) Promote() (m *Mount, head *volume.View, err error) {
 }
 
 func (s *Standby) lead(view *volume.View) error {
+	s.mount.fs.gate.Lock() // A lookup in a layer is then wholly of one version.
 	changes, err := view.BecomeHead()
+	s.mount.fs.gate.Unlock()
 	if err != nil {
 		return err
 	}
 	if err := s.follow(changes, s.mount.refreshPages); err != nil {
+		return err
+	}
+	if err := s.mount.fs.emptyWorkshops(); err != nil {
 		return err
 	}
 	for inode, ctime := range s.pinned {
@@ -378,7 +386,7 @@ func (fs *fileSystem) refusesAccess(in *fuse.InHeader) bool {
 	if !fs.admitsVisitor(in) {
 		return true
 	}
-	refused := fs.standingBy.Load() && !fs.fromFlusher(in)
+	refused := fs.standingBy.Load() && !fs.fromFlusher(in) && !fs.isProbe(in)
 	if refused {
 		fs.refusals.Add(1)
 	}

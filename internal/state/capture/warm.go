@@ -65,10 +65,20 @@ func (w *warming) take(inode volume.Inode) []flusher.Span {
 	return spans
 }
 
+// listHot fixes what is to be filled. A standby is still deciding that.
+func (fs *fileSystem) listHot() {
+	if !fs.standingBy.Load() {
+		fs.warming.hot()
+	}
+}
+
 // warm must come before each answer to an open, so that no handle exists before a file is filled.
 // A file that the app has made is never among them, because no inode's number is used
 // twice, and Create waits for the list.
 func (fs *fileSystem) warm(inode volume.Inode) {
+	if fs.standingBy.Load() {
+		return
+	}
 	w := fs.warming
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -18,7 +18,7 @@ type File struct{ name string }
 var (
 	Releases  = declare("releases")
 	Jobs      = declare("jobs")
-	Alarm     = declare("alarm")
+	Alarm     = declare("alarm") // which only a volume of 0.4.0 has
 	Leftovers = declare("leftovers")
 
 	// DeployJobs says what has been done to the app's data, and so goes wherever that does.

@@ -18,7 +18,7 @@ import (
 
 var (
 	givesWay     = Promise{"a primary that cannot run the app gives way", 56}
-	outsideStays = Promise{"data outside the state outlasts a rest, and if it is all of the data, a move and a drain", 83}
+	outsideStays = Promise{"data outside the state outlasts a rest, a move, a drain and a deploy", 83}
 	newestCounts = Promise{"of several tokens, whoever was given them, the newest counts", 88}
 	withOutbound = Promise{"readers answer for an app that may call the outside, and does not", 90}
 
@@ -110,42 +110,27 @@ func unfitPrimary(s *Stage) {
 	})
 }
 
-// outsideState demands that nothing automatic erases the files, and that `status` and an event name them before a command does.
-// If they are all that the app has, a move and a drain must refuse too.
+// outsideState demands that the files outlast a rest, a move, a drain and a deploy of the same image.
 func outsideState(s *Stage) {
 	s.Murmur()
 	for name, state := range map[string]string{"all": "/elsewhere", "some": "/data"} {
 		spec := map[string]any{"name": name, "state": state, "sleep": "1s", "placement": "auto"}
 		s.Must(s.Operate("deploy", s.specFile(spec), "--primary", "d"))
-		upload := func() {
-			a := s.askOf(name, "POST", "/stray", "")
-			s.Await(outsideIsKnown, failoverBound, func() error {
-				status, err := s.Status(name)
-				if events := s.Run("events", name).Stdout; a.Status != 200 || !strings.Contains(fmt.Sprint(status.Warnings), "/uploads") || !strings.Contains(events, "-outside-state") {
-					return errors.Join(fmt.Errorf("(%v), status: %+v, events: %s", a, status, events), err)
-				}
-				return nil
-			})
-		}
+		saved := s.askOf(name, "POST", "/stray", "")
 		isKept := func(after string) {
 			a := s.askOf(name, "GET", "/stray", "")
-			s.Claim(outsideStays, a.Status == 200, "%s, after %s: (%v)", name, after, a)
+			s.Claim(outsideStays, saved.Status == 200 && a.Status == 200, "%s, after %s: (%v) (%v)", name, after, saved, a)
 		}
-		upload()
 		s.Wait(5 * time.Second)
 		isKept("a rest")
-		if name == "all" {
-			_ = s.Operate("move", name, "--primary", "a")
-			isKept("a move")
-			_ = s.Operate("node", "drain", "d-1")
-			isKept("a drain")
-			s.Must(s.Operate("node", "drain", "--undo", "d-1"))
-		}
-		spec["staleness"] = "2s"
-		for _, args := range [][]string{{"deploy", s.specFile(spec)}, {"move", name, "--primary", "a", "--force"}} {
-			s.Must(s.Operate(args...))
-			upload() // Each new container must be watched anew.
-		}
+		s.Must(s.Operate("move", name, "--primary", "a"))
+		isKept("a move")
+		spec["staleness"] = "3s"
+		s.Must(s.Operate("deploy", s.specFile(spec)))
+		isKept("a deploy")
+		s.Must(s.Operate("node", "drain", "a-1"))
+		isKept("a drain")
+		s.Must(s.Operate("node", "drain", "--undo", "a-1"))
 		s.Must(s.Operate("delete", name, "--yes"))
 	}
 }

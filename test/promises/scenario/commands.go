@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,13 +11,12 @@ import (
 )
 
 var (
-	staysHome      = Promise{"data and log stay within the spec's sites", 15}
-	checkIsTrue    = Promise{"check passes a fit app, and turns down a cache under live readers", 64}
-	deployKeeps    = Promise{"no deploy deletes data", 64}
-	drainShows     = Promise{"the health check of a node that is drained fails", 35}
-	drainEmpties   = Promise{"a node that has been drained is no member", 85}
-	rollsBack      = Promise{"rollback succeeds", 82}
-	outsideIsKnown = Promise{"data outside the state is noticed, and a move is refused", 83}
+	staysHome    = Promise{"data and log stay within the spec's sites", 15}
+	checkIsTrue  = Promise{"check passes a fit app, and turns down a cache under live readers", 64}
+	deployKeeps  = Promise{"no deploy deletes data", 64}
+	drainShows   = Promise{"the health check of a node that is drained fails", 35}
+	drainEmpties = Promise{"a node that has been drained is no member", 85}
+	rollsBack    = Promise{"rollback succeeds", 82}
 )
 
 func commandScenarios() []Scenario {
@@ -92,13 +90,4 @@ func commands(s *Stage) {
 	s.Claim(deployKeeps, s.Operate("deploy", s.specFile(map[string]any{"state": "/elsewhere"})) != nil, "a release was started on an empty store")
 	s.Claim(deployKeeps, s.Operate("deploy", s.specFile(nil), "--import", s.path("cluster/logs")) != nil, "an import was taken over the state")
 
-	s.Must(s.Operate("deploy", s.specFile(map[string]any{"name": "astray", "state": "/elsewhere"}), "--primary", "a"))
-	s.Await(outsideIsKnown, recoveryBound, func() error {
-		s.askOf("astray", "POST", "/write", `{"Write": "w"}`)
-		if status, err := s.Status("astray"); err != nil || status.Redundant {
-			return errors.Join(fmt.Errorf("status: %+v", status), err)
-		}
-		return nil
-	})
-	s.Claim(outsideIsKnown, s.Operate("move", "astray", "--primary", "b") != nil, "it was moved")
 }

@@ -21,7 +21,7 @@ export function drawHeading({ service, overview, status, statusTrouble, trouble 
 // An unknown kind of event is drawn plainly, so this need not list them all.
 const routine = /^(reader-.*|promoted|demoted|joined|fetching|elected|handover|handover-started|witness-added|removed)$/;
 const tones = [
-  [/damaged|failed|abandoned|stuck|lost|primary-restarted|recovered|outside-state|withdrawn/, "bad"],
+  [/damaged|failed|abandoned|stuck|lost|primary-restarted|recovered|withdrawn/, "bad"],
   [/^planned|^placement/, "demand"],
   [/^primary|^handover|^copied|^deployed|^released/, "good"],
 ];

@@ -1,0 +1,107 @@
+package rollout
+
+// A new image begins with an empty layer. So a release is refused if the old layer has files that may be data.
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
+	"github.com/driftwell/driftwell/internal/state/layers"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// changeFor returns what a pending release does to the volume.
+func (r *Rollout) changeFor(pending release.Release) (change layout.Change, err error) {
+	current := r.history().Current()
+	change = layout.Change{Old: current.Spec, Next: pending.Spec, ErasesOld: pending.Layers.ErasesOld}
+	if pending.Layers.Fresh {
+		change.SetAsideAs = fmt.Sprint("-r", pending.Number)
+	}
+	if change.Image, err = r.cfg.Sandbox.Image(r.ctx, pending.ImageDigest); err != nil || !current.Spec.Layered {
+		return change, err
+	}
+	change.OldImage, err = r.cfg.Sandbox.Image(r.ctx, current.ImageDigest)
+	if err != nil && !pending.IsForced() {
+		return change, fmt.Errorf("find what the current release has written outside `state`, which --force skips: %w", err)
+	}
+	return change, nil
+}
+
+// noChange is for a rehearsal of the current release.
+func noChange(current release.Release) layout.Change {
+	return layout.Change{Old: current.Spec, Next: current.Spec}
+}
+
+// layerCheck is one attempt's search for the files that its release would leave behind.
+type layerCheck struct {
+	change layout.Change
+	waived bool
+	// remade has the files that the current release writes by merely starting.
+	remade map[layers.File]layers.Content
+}
+
+// vet must be given a view to which the change has been applied.
+func (c layerCheck) vet(view *volume.View) error {
+	return c.vetSparing(view, func(file layers.File, content layers.Content) bool { return c.remade[file] == content })
+}
+
+func (c layerCheck) vetSparing(view *volume.View, spare func(layers.File, layers.Content) bool) error {
+	if c.waived {
+		return nil
+	}
+	hidden, err := c.change.Hidden(view, spare)
+	if len(hidden) > 0 {
+		return layout.HiddenError(hidden)
+	}
+	return err
+}
+
+// checkLayers makes the search while the current release serves. It must be repeated once that has stopped.
+func (r *Rollout) checkLayers(pending release.Release, change layout.Change) (layerCheck, error) {
+	check := layerCheck{change: change, remade: map[layers.File]layers.Content{}}
+	if check.waived = pending.IsForced() || change.OldImage == nil; check.waived {
+		return check, nil
+	}
+	view := r.cfg.Store.Volume.View()
+	defer view.Close()
+	view.SetQuota(pending.Spec.Resources.DiskBytes)
+	err := change.Apply(r.ctx, view)
+	if err == nil {
+		err = check.vet(view)
+	}
+	if _, hides := errors.AsType[layout.HiddenError](err); hides {
+		r.phase.Store(new("seeing which files the current release writes as it starts"))
+		unproven, fault := r.vetBesideFreshStart(check, view, err)
+		if fault != nil {
+			return check, fault
+		}
+		err = unproven
+	}
+	if err != nil {
+		return check, &operator.AppError{Err: err}
+	}
+	return check, nil
+}
+
+// vetBesideFreshStart starts the current release on empty layers. A file that it writes there too, with the same bytes,
+// holds nothing that a client has given it. If it does not start, the verdict stays as it was.
+func (r *Rollout) vetBesideFreshStart(check layerCheck, view *volume.View, verdict error) (_, fault error) {
+	current := r.history().Current()
+	afresh := noChange(current)
+	afresh.SetAsideAs = "-rehearsal"
+	_, fault = r.runPrivately(current, afresh, new(app.Output), func(run privateRun) error {
+		_ = run.await(r.ctx, func() bool { return false }, true) // One that fails may have written those files by then.
+		return run.mount.Cut(r.ctx, run.app, func() error {
+			verdict = check.vetSparing(view, func(file layers.File, content layers.Content) bool {
+				check.remade[file], _ = layers.ContentIn(run.view, file.InVolume()) // what cannot be read equals nothing
+				return check.remade[file] == content
+			})
+			return nil
+		})
+	})
+	return verdict, fault
+}

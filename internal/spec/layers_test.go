@@ -1,0 +1,72 @@
+package spec_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func parseWith(text string) spec.Spec { return testkit.Must(spec.Parse("", []byte(stateless+text))) }
+
+func TestScratchIsInStateOrInTheRoot(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                                      "[] [] true",
+		"state: /a\nscratch: [b, /a/c]":         "[b c] [] false",
+		"state: /a\nscratch: [b, /var/log/]":    "[b] [/var/log] true",
+		"state: /var/db\nscratch: [/var]":       "[] [/var] true",
+		"state: /a\nscratch: /":                 "[] [/] true",
+		"state: /a\nscratch: [/ab]":             "[] [/ab] true",
+		"sidecars: {db: {image: a, state: /a}}": "[] [] false",
+		"sidecars: {db: {image: a, state: /a, scratch: [b]}}":    "[sidecars/db/a/b] [] true",
+		"sidecars: {db: {image: a, state: /a}}\nscratch: [/a/b]": "[] [/a/b] true",
+	} {
+		s := parseWith(text)
+		if got := fmt.Sprint(s.Scratch, s.RootScratch, s.NeedsLayers()); got != want {
+			t.Errorf("%q: got %s, want %s", text, got, want)
+		}
+	}
+}
+
+func TestMistakesInScratch(t *testing.T) {
+	for text, want := range map[string]string{
+		"scratch: [cache]":             "neither an absolute path",
+		"scratch: /":                   "nothing would be replicated",
+		"scratch: [/proc/a]":           "belongs to the kernel",
+		"state: /a\nscratch: [/a]":     "both `state` and `scratch`",
+		"state: /a\nscratch: [/, /b]":  "overlaps",
+		"state: /a\nscratch: [/b, /b]": "overlaps",
+		"sidecars: {db: {image: a, state: /a}}\nshares: [{path: /a, from: 'db:/a'}]\nscratch: [/a/b]": "shares with another",
+	} {
+		if _, err := spec.Parse("", []byte(stateless+text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func TestOnlyScratchForLogsLeavesReadersLive(t *testing.T) {
+	for scratch, want := range map[string]spec.Readers{
+		"[/var/log, /app/logs]": spec.ReadersLive, "[/var/log, /tmp]": spec.ReadersSnapshot, "/": spec.ReadersSnapshot,
+	} {
+		if got := parseWith("state: /a\nreaders: live\nscratch: " + scratch).ReaderKind(); got != want {
+			t.Errorf("with %s the readers are %s", scratch, got)
+		}
+	}
+}
+
+func TestAVolumeThatHasGivenUpItsLastDirectoryStaysNested(t *testing.T) {
+	single, none := parseWith("state: /a"), parseWith("")
+	if first, _ := single.InVolumeOf(none, ""); !first.SingleDirectory() {
+		t.Error("a first directory is not the volume's root")
+	}
+	without, _ := none.InVolumeOf(single, "")
+	without, _ = none.InVolumeOf(without, "")
+	if again, _ := single.InVolumeOf(without, ""); again.Directories()[0].InVolume != "app/a" {
+		t.Errorf("it comes back as %+v", again.Directories())
+	}
+	if single.CheckSuccessor(none, false) == nil {
+		t.Error("it was given up without force")
+	}
+}

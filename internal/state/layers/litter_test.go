@@ -1,0 +1,28 @@
+package layers
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestWhichFilesMayStayBehind(t *testing.T) {
+	for want, paths := range map[bool]string{
+		true: "/tmp /var/tmp/a /run/a /var/run/a /var/lock/a /var/log/a /app/logs/a /root/.cache/a /app/__pycache__/a " +
+			"/app/Cache/a /a.pid /a.lock /root/.bash_history",
+		false: "/data/a.db /app/templates/a /blog/a /app/catalog /app/run/a /var/lib/a /000003.log /cached.db",
+	} {
+		for path := range strings.FieldsSeq(paths) {
+			if (Litter{}).MayStayBehind(path) != want {
+				t.Errorf("may %s stay behind? want %t", path, want)
+			}
+		}
+	}
+}
+
+func TestAReaderMayChangeLogsAndTemporaryFilesOnlyBesideAState(t *testing.T) {
+	for path := range strings.FieldsSeq("/tmp/a /var/log/a /app/access.log /root/.cache/a") {
+		if (Litter{}).ReaderMayChange(path) || !(Litter{BesideState: true}).ReaderMayChange(path) {
+			t.Errorf("%s is misjudged", path)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+// Drawer is an app that keeps files anywhere in its root, for tests of containers' layers.
+//
+//	PUT    /file/PATH    saves the body
+//	GET    /file/PATH    returns it, or the names in a directory
+//	DELETE /file/PATH    removes it
+//	GET    /mark/PATH    adds a byte to the file, though it is a read
+//	GET    /pid          returns what tells this process from others
+//	POST   /crash        exits soon after its answer
+//
+// Each of these variables names a file:
+//
+//	SETTINGS    is written at each start, with the same bytes
+//	STAMP       is written at each start, with new bytes
+//	PID_FILE    is made at each start, which fails if it exists
+//	ACCESS_LOG  gets a line for each request
+//	TIMER_LOG   gets a line ten times a second
+package main
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+func main() {
+	self := rand.Text()
+	err := errors.Join(save(os.Getenv("SETTINGS"), "settings", os.O_TRUNC), save(os.Getenv("STAMP"), self, os.O_TRUNC),
+		save(os.Getenv("PID_FILE"), "1", os.O_EXCL))
+	if err != nil {
+		log.Fatal(err)
+	}
+	go func() {
+		for range time.Tick(100 * time.Millisecond) {
+			_ = save(os.Getenv("TIMER_LOG"), "tick\n", os.O_APPEND) // as loggers do
+		}
+	}()
+	handle("PUT /file/{path...}", func(_ io.Writer, body io.Reader, name string) error {
+		text, err := io.ReadAll(body)
+		return errors.Join(err, save(name, string(text), os.O_TRUNC))
+	})
+	handle("GET /file/{path...}", show)
+	handle("DELETE /file/{path...}", func(_ io.Writer, _ io.Reader, name string) error { return os.RemoveAll(name) })
+	handle("GET /mark/{path...}", func(_ io.Writer, _ io.Reader, name string) error { return save(name, "x", os.O_APPEND) })
+	handle("GET /pid", func(w io.Writer, _ io.Reader, _ string) error { _, err := fmt.Fprint(w, self); return err })
+	handle("POST /crash", func(io.Writer, io.Reader, string) error {
+		time.AfterFunc(200*time.Millisecond, func() { os.Exit(1) })
+		return nil
+	})
+	log.Fatal(http.ListenAndServe(":8080", nil))
+}
+
+func handle(pattern string, serve func(w io.Writer, body io.Reader, name string) error) {
+	http.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		_ = save(os.Getenv("ACCESS_LOG"), r.URL.Path+"\n", os.O_APPEND) // as loggers do
+		if err := serve(w, r.Body, "/"+r.PathValue("path")); errors.Is(err, fs.ErrNotExist) {
+			http.Error(w, "none", http.StatusNotFound)
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
+	})
+}
+
+// save does nothing for an empty name.
+func save(name, text string, flag int) error {
+	if name == "" {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(name), 0o755); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|flag, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Close())
+}
+
+func show(w io.Writer, _ io.Reader, name string) error {
+	if entries, err := os.ReadDir(name); err == nil {
+		for _, entry := range entries {
+			_, _ = fmt.Fprint(w, entry.Name(), " ") // The client may have gone.
+		}
+		return nil
+	}
+	text, err := os.ReadFile(name)
+	if err == nil {
+		_, err = w.Write(text)
+	}
+	return err
+}

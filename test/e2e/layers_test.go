@@ -1,0 +1,141 @@
+package e2e_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/test/images"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// drawerSpec has no `state`.
+func drawerSpec() rig.Spec {
+	image := images.App{Name: "drawer", Package: "./test/apps/drawer"}
+	return rig.Spec{"name": "drawer", "image": image, "port": 8080, "placement": "manual", "reads": []string{"GET /"}}
+}
+
+// expectFiles takes what each path must hold, where "none" means that it is absent.
+func expectFiles(s *rig.Service, after string, want map[string]string) {
+	s.Cluster.T.Helper()
+	for name, text := range want {
+		var answer rig.Answer
+		s.Cluster.Eventually("an answer of the app's", func() error {
+			if answer = s.Send("rome-1", "GET /file"+name, ""); answer.Outcome() != "200" && answer.Outcome() != "404" {
+				return fmt.Errorf("%s gets %s", name, answer.Outcome())
+			}
+			return nil
+		})
+		if got := strings.TrimSpace(answer.Body); got != text {
+			s.Cluster.T.Errorf("after %s, %s has %q, want %q", after, name, got, text)
+		}
+	}
+}
+
+func TestFilesAnywhereOutlastTheirContainerThoughTheSpecHasNoState(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := c.Extended(drawerSpec(), map[string]string{"srv/edited": "image", "srv/removed": "image", "var/log/kept": "image"})
+	spec = spec.With(drowsy).With(rig.Spec{"scratch": []string{"/var/log"}})
+	s := c.Deploy(spec.WithEnv("PID_FILE", "/run/app.pid"), "--primary", "london")
+	for _, name := range []string{"/uploads/a", "/tmp/b", "/srv/edited", "/var/log/c"} {
+		s.Expect("200", "london-1", "PUT /file"+name, "saved")
+	}
+	s.Expect("200", "london-1", "DELETE /file/srv/removed", "")
+	want := map[string]string{
+		"/uploads/a": "saved", "/tmp/b": "saved", "/srv/edited": "saved", "/srv/removed": "none", "/var/log": "kept",
+	}
+
+	first := s.Expect("200", "london-1", "GET /pid", "").Body
+	s.Expect("200", "london-1", "POST /crash", "")
+	c.Eventually("another process", func() error {
+		if answer := s.Send("london-1", "GET /pid", ""); answer.Outcome() != "200" || answer.Body == first {
+			return fmt.Errorf("got %s %s", answer.Outcome(), answer.Body)
+		}
+		return nil
+	})
+	expectFiles(s, "a crash", want)
+	s.Await("sleep", func(seen status.Service) bool { return seen.Asleep && len(seen.Warnings) == 0 })
+	expectFiles(s, "sleep", want)
+	c.Run("move", s.Name, "--primary", "paris")
+	expectFiles(s, "a move", want)
+	s.AwaitRedundant()
+	s.Expect("200", "paris-1", "PUT /file/uploads/last", "saved")
+	c.Must(c.PowerOff(t.Context(), "paris-1"))
+	want["/uploads/last"] = "saved"
+	expectFiles(s, "a power cut", want)
+	c.Must(c.Start(t.Context(), "paris-1"))
+	s.AwaitRedundant()
+	s.Verify()
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Run("backup", s.Name, backup)
+	c.Run("delete", s.Name, "--yes")
+	c.Run("restore", backup)
+	expectFiles(s, "a restore", want)
+}
+
+func TestANewImageIsRefusedUntilTheFilesThatMatterAreInState(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := drawerSpec().With(rig.Spec{"state": "/data"}).WithEnv("SETTINGS", "/etc/app.conf", "ACCESS_LOG", "/app.log")
+	build := func(spec rig.Spec, code string) rig.Spec {
+		image := c.Extended(drawerSpec(), map[string]string{"code": code, "uploads/sample": "image"})["image"]
+		return spec.With(rig.Spec{"image": image})
+	}
+	s := c.Deploy(build(spec, "1"), "--primary", "london")
+	for _, name := range []string{"/data/index", "/tmp/litter", "/root/.cache/page"} {
+		s.Expect("200", "london-1", "PUT /file"+name, "saved")
+	}
+	expectFiles(s, "a deploy", map[string]string{"/data": "index", "/data/.driftwell-layers": ""})
+	second := build(spec, "2")
+	c.Deploy(second)
+	expectFiles(s, "a deploy beside litter", map[string]string{"/code": "2", "/tmp/litter": "none"})
+
+	s.Expect("200", "london-1", "PUT /file/uploads/2027/photo", "saved")
+	s.Expect("200", "london-1", "DELETE /file/uploads/sample", "")
+	third := build(spec, "3")
+	for _, flags := range [][]string{nil, {"--skip-rehearsal"}} {
+		expectRefusal(c, append(deployArgs(c, third), flags...), "see: /uploads/2027/photo. Add", "--force")
+	}
+	expectRefusal(c, []string{"rollback", s.Name}, "/uploads/2027/photo")
+	c.Deploy(third, "--force")
+	expectFiles(s, "a forced deploy", map[string]string{"/code": "3", "/uploads": "sample"})
+	c.Run("rollback", s.Name)
+	expectFiles(s, "a rollback", map[string]string{"/code": "2", "/uploads/2027/photo": "saved"})
+
+	c.Deploy(third.With(rig.Spec{"state": []string{"/data", "/uploads"}}))
+	expectFiles(s, "adding them to `state`", map[string]string{
+		"/code": "3", "/uploads": "2027", "/uploads/2027/photo": "saved", "/data/index": "saved",
+	})
+}
+
+func TestAFreshRestartSetsTheLayerAsideUntilACommandErasesIt(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := drawerSpec().With(rig.Spec{"state": "/data", "resources": rig.Spec{"disk": "16MiB"}})
+	s := c.Deploy(spec.WithEnv("PID_FILE", "/app.pid"), "--primary", "london")
+	s.Expect("200", "london-1", "PUT /file/data/index", "saved")
+	s.Expect("200", "london-1", "PUT /file/app.log", strings.Repeat("x", 14<<20))
+	warnsOf := func(text string) {
+		t.Helper()
+		s.Await("a warning of "+text, func(seen status.Service) bool { return strings.Contains(fmt.Sprint(seen.Warnings), text) })
+	}
+	warnsOf("/app.log (14MiB), ")
+	c.Run("restart", s.Name, "--fresh")
+	expectFiles(s, "a fresh restart", map[string]string{"/app.log": "none", "/data/index": "saved"})
+	warnsOf("Old layers take")
+	c.Run("restart", s.Name, "--fresh", "--erase-old-layers")
+	s.Await("no warning", func(seen status.Service) bool { return len(seen.Warnings) == 0 })
+	expectFiles(s, "the erasure", map[string]string{"/data/index": "saved"})
+}
+
+func TestAnAppThatLogsOnATimerSleeps(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := drawerSpec().With(drowsy).With(rig.Spec{"state": "/data"}).WithEnv("TIMER_LOG", "/var/log/app/timer")
+	s := c.Deploy(spec, "--primary", "london")
+	s.Await("sleep", func(seen status.Service) bool { return seen.Asleep })
+}
