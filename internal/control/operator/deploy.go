@@ -26,7 +26,7 @@ type Deployed struct {
 	History release.History
 	// Unchanged means that it was serving before the request was made.
 	Unchanged bool
-	// Warnings name the files that were lost with its predecessor's container.
+	// Warnings come from a leader of 0.4.0, and name the files that were lost with its predecessor's container.
 	Warnings []string
 }
 

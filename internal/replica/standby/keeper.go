@@ -38,6 +38,8 @@ const (
 	lease = 2*renewal + renewal/2
 	// catchUpInterval bounds what is left to do at a promotion. A shorter one stores hot blocks more often.
 	catchUpInterval = 200 * time.Millisecond
+	// maxRemakes bounds the mounts that one request may cost, if the layer keeps changing.
+	maxRemakes = 3
 	// fillStep bounds how long a promotion waits for the mount to be free.
 	fillStep = 3 * time.Millisecond
 
@@ -88,6 +90,7 @@ type Keeper struct {
 
 	mu      sync.Mutex
 	current *mount
+	order   *order // nil once it has been promoted or told to stand down
 	closed  bool
 	// slot alternates between two directories, since the last standby may be the running primary's mount.
 	slot int
@@ -126,7 +129,42 @@ type Need struct {
 // It returns once the mount holds what the app has lately written and read, and goes on filling
 // it if ctx ends first. With a launcher, it also creates that primary's container, and may start the app.
 func (k *Keeper) Prepare(ctx context.Context, options capture.Options, launcher *app.Launcher, need Need) error {
-	m, err := k.renew(options)
+	asked := &order{options: options, launcher: launcher, need: need, expires: time.Now().Add(lease)}
+	k.mu.Lock()
+	k.order = asked
+	k.mu.Unlock()
+	return k.carryOut(ctx, asked)
+}
+
+// order is what a Keeper was last asked for.
+type order struct {
+	options  capture.Options
+	launcher *app.Launcher
+	need     Need
+	expires  time.Time
+	remakes  atomic.Int32
+}
+
+// remake replaces a mount whose layer has changed beneath its container, as at each start of the primary's app.
+// The next request might not come for a minute.
+func (k *Keeper) remake() {
+	k.mu.Lock()
+	asked := k.order
+	k.mu.Unlock()
+	if asked == nil || asked.remakes.Add(1) > maxRemakes {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()                   // The mount goes on filling, and nobody waits for that.
+	_ = k.carryOut(ctx, asked) // The next primary only starts cold.
+}
+
+func (k *Keeper) carryOut(ctx context.Context, asked *order) error {
+	launcher, need := asked.launcher, asked.need
+	if launcher != nil && asked.remakes.Load() > 0 && k.cfg.IsOver(launcher.Release) {
+		launcher = nil
+	}
+	m, err := k.renew(asked)
 	if err != nil {
 		return err
 	}
@@ -134,7 +172,9 @@ func (k *Keeper) Prepare(ctx context.Context, options capture.Options, launcher 
 	if err := k.use(m, func() error {
 		m.filled = false
 		return cmp.Or(m.CatchUp(), m.Want(wanted, limitBytes)) // some of the blocks may be new
-	}); err != nil {
+	}); errors.Is(err, capture.ErrLayerChanged) && asked.remakes.Add(1) <= maxRemakes {
+		return k.carryOut(ctx, asked)
+	} else if err != nil {
 		return err
 	}
 	if launcher != nil {
@@ -150,11 +190,13 @@ func (k *Keeper) Prepare(ctx context.Context, options capture.Options, launcher 
 	return errors.Join(err, waitErr)
 }
 
-// renew returns a mount for the options, with a new lease.
-func (k *Keeper) renew(options capture.Options) (*mount, error) {
+// renew returns a mount for an order, with its lease.
+func (k *Keeper) renew(asked *order) (*mount, error) {
+	options := asked.options
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.closed {
+	isWithdrawn := k.order != asked && asked.remakes.Load() > 0
+	if k.closed || isWithdrawn {
 		return nil, errGone
 	}
 	if k.current != nil && !k.current.suits(options) {
@@ -171,7 +213,7 @@ func (k *Keeper) renew(options capture.Options) (*mount, error) {
 		k.cfg.Memory.users.Add(1)
 		k.goroutines.Go(func() { k.follow(ctx, m) })
 	}
-	k.current.expires = time.Now().Add(lease)
+	k.current.expires = asked.expires
 	return k.current, nil
 }
 
@@ -210,6 +252,9 @@ func (k *Keeper) follow(ctx context.Context, m *mount) {
 			k.cachedBytes.Store(m.CachedBytes())
 			return err
 		})
+		if errors.Is(err, capture.ErrLayerChanged) {
+			k.remake()
+		}
 		if err != nil {
 			return
 		}
@@ -264,6 +309,7 @@ func (k *Keeper) drop() {
 func (k *Keeper) Promote(options capture.Options) (*Promoted, *volume.View) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.order = nil
 	if k.current == nil || !k.current.suits(options) {
 		k.drop()
 		return nil, nil
@@ -282,6 +328,7 @@ func (k *Keeper) Promote(options capture.Options) (*Promoted, *volume.View) {
 func (k *Keeper) StandDown() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.order = nil
 	k.drop()
 }
 

@@ -139,3 +139,18 @@ func TestAContainerThatHasSeenWhatHasChangedSinceIsNotUsed(t *testing.T) {
 		t.Error("the new primary lacks a file")
 	}
 }
+
+func TestAStandbyIsMadeAgainOnceItsLayerHasChanged(t *testing.T) {
+	l := newLayered(t, "")
+	l.ask(http.MethodGet, "/", "")
+	first := l.standBy(Need{})
+	l.ask(http.MethodPut, "/etc/app.conf", "saved")
+	eventually(t, "another container waits", func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.current != nil && l.current.waiting.App != nil && l.current.waiting.App != first
+	})
+	if !l.failOver() || l.ask(http.MethodGet, "/etc/app.conf", "") != "saved" {
+		t.Error("the new primary is cold, or lacks a file")
+	}
+}
