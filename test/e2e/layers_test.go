@@ -118,12 +118,12 @@ func TestAFreshRestartSetsTheLayerAsideUntilACommandErasesIt(t *testing.T) {
 	spec := drawerSpec().With(rig.Spec{"state": "/data", "resources": rig.Spec{"disk": "16MiB"}})
 	s := c.Deploy(spec.WithEnv("PID_FILE", "/app.pid"), "--primary", "london")
 	s.Expect("200", "london-1", "PUT /file/data/index", "saved")
-	s.Expect("200", "london-1", "PUT /file/app.log", strings.Repeat("x", 14<<20))
+	s.Expect("200", "london-1", "PUT /file/app.log", strings.Repeat("x", 13<<20))
 	warnsOf := func(text string) {
 		t.Helper()
 		s.Await("a warning of "+text, func(seen status.Service) bool { return strings.Contains(fmt.Sprint(seen.Warnings), text) })
 	}
-	warnsOf("/app.log (14MiB), ")
+	warnsOf("/app.log (13MiB), ")
 	c.Run("restart", s.Name, "--fresh")
 	expectFiles(s, "a fresh restart", map[string]string{"/app.log": "none", "/data/index": "saved"})
 	warnsOf("Old layers take")
