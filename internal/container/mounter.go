@@ -37,7 +37,8 @@ static int mount_overlay(struct mount_job *job) {
 		}
 	}
 	struct statfs mounted;
-	if (mount("overlay", job->target, "overlay", job->flags, job->options) || statfs(job->target, &mounted)) return errno;
+	if (mount("overlay", job->target, "overlay", job->flags, job->options)) return errno;
+	if (statfs(job->target, &mounted)) return errno;
 	return mounted.f_flags & ST_RDONLY ? EROFS : 0;
 }
 

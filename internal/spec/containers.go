@@ -121,7 +121,8 @@ func (s Spec) SingleDirectory() bool {
 func (s Spec) InVolumeOf(other Spec, text string) (Spec, string) {
 	isNested := other.NestedState || other.HasState() && !other.SingleDirectory()
 	givesUpAll := !s.HasState() && (isNested || other.HasState())
-	if s.NestedState || !givesUpAll && !(isNested && s.SingleDirectory()) {
+	keepsOne := isNested && s.SingleDirectory()
+	if s.NestedState || !givesUpAll && !keepsOne {
 		return s, text
 	}
 	s.NestedState, s.Scratch = true, slices.Clone(s.Scratch)

@@ -88,7 +88,7 @@ func (s *Spec) addScratch(container string, into *Settings, text string) (whole 
 	c, whole := s.Container(container), path.Clean(text)
 	if !path.IsAbs(whole) {
 		if len(c.State) == 0 || !filepath.IsLocal(whole) || whole == "." {
-			return "", fmt.Errorf("%q is neither an absolute path, such as /var/log, nor a directory inside `state`", text)
+			return "", fmt.Errorf("%q is neither an absolute path nor a directory inside `state`", text)
 		}
 		whole = path.Join(c.State[0], whole)
 	}

@@ -38,7 +38,7 @@ func TestMistakesInScratch(t *testing.T) {
 		"state: /a\nscratch: [/a]":     "both `state` and `scratch`",
 		"state: /a\nscratch: [/, /b]":  "overlaps",
 		"state: /a\nscratch: [/b, /b]": "overlaps",
-		"sidecars: {db: {image: a, state: /a}}\nshares: [{path: /a, from: 'db:/a'}]\nscratch: [/a/b]": "shares with another",
+		"state: /a\nshares: [{path: /b, from: /a}]\nscratch: [/b/c]": "shares with another",
 	} {
 		if _, err := spec.Parse("", []byte(stateless+text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)

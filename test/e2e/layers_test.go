@@ -37,7 +37,8 @@ func expectFiles(s *rig.Service, after string, want map[string]string) {
 func TestFilesAnywhereOutlastTheirContainerThoughTheSpecHasNoState(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
-	spec := c.Extended(drawerSpec(), map[string]string{"srv/edited": "image", "srv/removed": "image", "var/log/kept": "image"})
+	files := map[string]string{"srv/edited": "image", "srv/removed": "image", "var/log/kept": "image"}
+	spec := c.Extended(drawerSpec(), files)
 	spec = spec.With(drowsy).With(rig.Spec{"scratch": []string{"/var/log"}})
 	s := c.Deploy(spec.WithEnv("PID_FILE", "/run/app.pid"), "--primary", "london")
 	for _, name := range []string{"/uploads/a", "/tmp/b", "/srv/edited", "/var/log/c"} {
@@ -121,7 +122,9 @@ func TestAFreshRestartSetsTheLayerAsideUntilACommandErasesIt(t *testing.T) {
 	s.Expect("200", "london-1", "PUT /file/app.log", strings.Repeat("x", 13<<20))
 	warnsOf := func(text string) {
 		t.Helper()
-		s.Await("a warning of "+text, func(seen status.Service) bool { return strings.Contains(fmt.Sprint(seen.Warnings), text) })
+		s.Await("a warning of "+text, func(seen status.Service) bool {
+			return strings.Contains(fmt.Sprint(seen.Warnings), text)
+		})
 	}
 	warnsOf("/app.log (13MiB), ")
 	c.Run("restart", s.Name, "--fresh")

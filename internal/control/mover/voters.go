@@ -113,7 +113,8 @@ func (g Group) giveWayTo(n Node) (Step, bool) {
 		return Step{Action: Demote, Node: other, Reason: reason}, true
 	}
 	next, found := g.first(func(o Node) bool { return o.Voter && !o.sharesSite(n) && g.reliable(o) && !o.RefusesWrites })
-	return Step{Action: HandOver, Node: next, Reason: reason}, found && g.CatalogDown && g.Plan == Plan{} && !g.Undrainable
+	mayLeave := g.CatalogDown && g.Plan == Plan{} && !g.Undrainable
+	return Step{Action: HandOver, Node: next, Reason: reason}, found && mayLeave
 }
 
 func (g Group) handOver(wanted []Node) (Step, bool) {

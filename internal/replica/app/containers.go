@@ -75,7 +75,8 @@ func (l Launcher) describe(c spec.Sidecar) (container.Config, error) {
 		config.RootScratch = c.RootScratch
 	}
 	if err == nil && l.Spec.HasLayer(c) {
-		config.Layer = container.Layer{Dir: layers.Path(c.Name, img.Digest), ReadOnly: l.ReadOnlyLayers, Guard: l.GuardLayer}
+		dir := layers.Path(c.Name, img.Digest)
+		config.Layer = container.Layer{Dir: dir, ReadOnly: l.ReadOnlyLayers, Guard: l.GuardLayer}
 	}
 	for _, file := range c.Files {
 		source := spec.NestedPath(c.Name, file.Path)

@@ -90,7 +90,8 @@ func (s *hiddenSearch) isElsewhere(file layers.File) bool {
 			return true
 		}
 	}
-	return isInImage(s.Old, s.OldImage, file, content) || isInImage(s.Next, s.Image, file, content) || s.spare(file, content)
+	return isInImage(s.Old, s.OldImage, file, content) || isInImage(s.Next, s.Image, file, content) ||
+		s.spare(file, content)
 }
 
 func isInImage(s spec.Spec, img *image.Image, file layers.File, content layers.Content) bool {
@@ -118,7 +119,8 @@ func (e HiddenError) Error() string {
 	if len(e) == maxHidden {
 		names = append(names, "and perhaps more")
 	}
-	return "the app has written files outside `state` which the new release would not see: " + strings.Join(names, ", ") +
+	return "the app has written files outside `state` which the new release would not see: " +
+		strings.Join(names, ", ") +
 		". Add their directory to `state`, which moves them there, or to `scratch` if they may be lost. " +
 		"With --force they stay behind in the old image's layer, for `driftwell rollback` and `driftwell export`"
 }

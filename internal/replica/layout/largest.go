@@ -49,7 +49,8 @@ func DescribeLargest(view *volume.View, s spec.Spec, img *image.Image) string {
 	})
 	var names []string
 	for _, file := range largest {
-		names = append(names, fmt.Sprintf("%s (%s)", printable(pathInContainer(s, file.name)), spec.FormatSize(file.bytes)))
+		name := printable(pathInContainer(s, file.name))
+		names = append(names, fmt.Sprintf("%s (%s)", name, spec.FormatSize(file.bytes)))
 	}
 	text := "The largest files are " + cmp.Or(strings.Join(names, ", "), "empty") + "."
 	if oldBytes > 0 {

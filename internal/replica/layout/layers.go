@@ -4,6 +4,7 @@ package layout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -215,6 +216,9 @@ func (t tree) mergeEntry(fromDir, toDir volume.Inode, name string, replaces bool
 	if err := t.view.Rename(fromDir, name, toDir, name, 0, t.now); err != nil {
 		return err
 	}
+	if !from.IsDir() && !from.IsRegular() {
+		return nil
+	}
 	return t.dropOverlayMarks(from.Inode)
 }
 
@@ -236,7 +240,7 @@ func (t tree) dropOverlayMarks(top volume.Inode) error {
 				left = append(left, entry.Inode)
 			}
 		}
-		if err != nil && !layers.IsAbsent(err) && err != syscall.EPERM { //nolint:errorlint // as a link has no attributes
+		if err != nil {
 			return err
 		}
 	}
@@ -265,7 +269,7 @@ func (c Change) setAside(t tree) error {
 		if name := path.Base(layer); err == nil {
 			err = t.view.Rename(parent.Inode, name, parent.Inode, name+c.SetAsideAs, volume.RenameNoReplace, t.now)
 		}
-		if err != nil && !layers.IsAbsent(err) && err != syscall.EEXIST { //nolint:errorlint // a wrapped one is the disk's
+		if err != nil && !layers.IsAbsent(err) && !errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("set the layer %s aside: %w", layer, err)
 		}
 	}

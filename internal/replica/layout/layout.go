@@ -114,7 +114,8 @@ func Grows(old, next spec.Spec) bool {
 	had := old.MadeInState()
 	isNew := func(dir spec.MadeDirectory) bool { return !slices.Contains(had, dir) }
 	nests := old.SingleDirectory() && !next.SingleDirectory()
-	return nests || len(added(old, next))+len(newlyMounted(old, next)) > 0 || slices.ContainsFunc(next.MadeInState(), isNew)
+	mountsMore := len(added(old, next))+len(newlyMounted(old, next)) > 0
+	return nests || mountsMore || slices.ContainsFunc(next.MadeInState(), isNew)
 }
 
 func added(old, next spec.Spec) []spec.Directory {

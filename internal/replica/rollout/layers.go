@@ -26,7 +26,7 @@ func (r *Rollout) changeFor(pending release.Release) (change layout.Change, err 
 	}
 	change.OldImage, err = r.cfg.Sandbox.Image(r.ctx, current.ImageDigest)
 	if err != nil && !pending.IsForced() {
-		return change, fmt.Errorf("find what the current release has written outside `state`, which --force skips: %w", err)
+		return change, fmt.Errorf("find what the app has written outside `state`, which --force skips: %w", err)
 	}
 	return change, nil
 }

@@ -35,7 +35,8 @@ type layered struct {
 
 func newLayered(t *testing.T, more string) *layered {
 	root, dir := t.TempDir(), t.TempDir()
-	code := testkit.Must(os.ReadFile(testkit.Must(images.App{Name: "drawer", Package: "./test/apps/drawer"}.Binary(t.Context()))))
+	drawer := images.App{Name: "drawer", Package: "./test/apps/drawer"}
+	code := testkit.Must(os.ReadFile(testkit.Must(drawer.Binary(t.Context()))))
 	testkit.Check(t, os.Mkdir(root+"/srv", 0o755))
 	for _, name := range []string{"app", "srv/a", "srv/b", "srv/c"} {
 		testkit.Check(t, os.WriteFile(filepath.Join(root, name), code, 0o755))
@@ -46,7 +47,8 @@ func newLayered(t *testing.T, more string) *layered {
 	l := &layered{fullCopy: newCopy(t, memoryFor(4*fileBlocks)), options: layout.ForLayers(declared, capture.Options{})}
 	l.cfg.IsOver = func(id.Release) bool { return false }
 	l.launcher = app.Launcher{
-		Runtime: runtime, Spec: declared, Image: &image.Image{Digest: "sha256:0", Root: root, Entrypoint: []string{"/app"}},
+		Runtime: runtime, Spec: declared,
+		Image: &image.Image{Digest: "sha256:0", Root: root, Entrypoint: []string{"/app"}},
 		Spool: testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: dir + "/spool"})),
 	}
 	l.head = testkit.Must(l.cfg.Volume.Head())
@@ -153,4 +155,16 @@ func TestAStandbyIsMadeAgainOnceItsLayerHasChanged(t *testing.T) {
 	if !l.failOver() || l.ask(http.MethodGet, "/etc/app.conf", "") != "saved" {
 		t.Error("the new primary is cold, or lacks a file")
 	}
+}
+
+func TestAnAppStartsThoughItsStateHasNoRoomForAnotherFile(t *testing.T) {
+	l := newLayered(t, "")
+	l.ask(http.MethodGet, "/", "")
+	l.endPrimary()
+	l.head = testkit.Must(l.cfg.Volume.Head())
+	l.head.SetQuota(1)
+	l.mount = testkit.Must(capture.New(t.TempDir(), l.head, l.options))
+	l.app = testkit.Must(l.launcher.Start(l.mount.Dir()))
+	testkit.Check(t, l.app.WaitHealthy(t.Context()))
+	l.ask(http.MethodDelete, "/data/db", "")
 }

@@ -9,7 +9,9 @@ import (
 
 func TestWhichStartsIgnoreTheState(t *testing.T) {
 	eager, lazy := Succession{State: "/data", OpensAtStart: true}, Succession{State: "/data"}
-	same, moved := spec.Spec{State: spec.Paths{"/data"}}, spec.Spec{State: spec.Paths{"/dta"}, Scratch: []string{"var/log", "var/cache"}}
+	eagerFinder := Succession{State: "/data", OpensAtStart: true, FindsAtStart: true}
+	same := spec.Spec{State: spec.Paths{"/data"}}
+	moved := spec.Spec{State: spec.Paths{"/dta"}, Scratch: []string{"var/log", "var/cache"}}
 	for i, tc := range []struct {
 		before  Succession
 		next    spec.Spec
@@ -22,7 +24,7 @@ func TestWhichStartsIgnoreTheState(t *testing.T) {
 		{lazy, moved, capture.Stats{Lookups: 3}, true},
 		{lazy, moved, capture.Stats{Lookups: 4, Files: 1}, true},
 		{lazy, moved, capture.Stats{Lookups: 4, Found: 1}, false},
-		{Succession{State: "/data", OpensAtStart: true, FindsAtStart: true}, same, capture.Stats{Lookups: 4, Files: 1}, true},
+		{eagerFinder, same, capture.Stats{Lookups: 4, Files: 1}, true},
 		{Succession{State: "/data/db"}, same, capture.Stats{Lookups: 4, Found: 1}, true},
 		{eager, spec.Spec{State: spec.Paths{"/data/db"}}, capture.Stats{Lookups: 4, Found: 1}, true},
 		{eager, spec.Spec{State: spec.Paths{"/database"}}, capture.Stats{Lookups: 4, Found: 1}, false},

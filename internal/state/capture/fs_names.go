@@ -100,7 +100,7 @@ func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.E
 }
 
 func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile, out *fuse.EntryOut) fuse.Status {
-	if fs.stillFull() && !fs.grant(0, false) { // the view counts it at once
+	if fs.hasNoRoomForFile() {
 		return fuse.Status(syscall.ENOSPC)
 	}
 	file.UID, file.GID = in.Uid, in.Gid

@@ -17,7 +17,7 @@ func (fs *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.Cr
 	if fs.nodes.crowded() {
 		return errTooManyOpen
 	}
-	if fs.stillFull() && !fs.grant(0, false) {
+	if fs.hasNoRoomForFile() {
 		return fuse.Status(syscall.ENOSPC)
 	}
 	fs.listHot() // so that this file, which is open at once, cannot be among those to fill

@@ -137,7 +137,7 @@ func (g guarded) after(in *fuse.InHeader, change func() fuse.Status) fuse.Status
 	if status := g.awaitPromotion(in); !status.Ok() {
 		return status
 	}
-	return change()
+	return g.sparingMounter(in, change)
 }
 
 func (g guarded) Open(c <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -156,6 +156,7 @@ func (g guarded) Tmpfile(c <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateO
 }
 
 func (g guarded) Mkdir(c <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	g.noteMkdir(&in.InHeader, name)
 	if g.namesWorkshop(&in.InHeader, name) {
 		return g.lendWorkshop(&in.InHeader, out)
 	}

@@ -27,7 +27,8 @@ const (
 // volume, and keeps chosen blocks in the kernel's page cache, so that the app finds them
 // there after [Standby.Promote]. It is not safe for concurrent use.
 //
-// Nobody may look up a name of the state before that (for layers, see layers_standby.go), so the kernel has no names to keep up to date. It
+// Nobody may look up a name of the state before that (for layers, see layers_standby.go).
+// So the kernel has no names to keep up to date. It
 // knows only the files that the flusher has pinned, by their inode numbers, and it forgets
 // one, pages and all, when that is unpinned. Small files are left out: prefetching makes
 // them no slower cold than warm.

@@ -167,5 +167,6 @@ func ContentAt(root *os.Root, name string) (Content, error) {
 	if err != nil {
 		return Content{}, err
 	}
-	return contentOf(uint32(info.Sys().(*syscall.Stat_t).Mode), strings.NewReader(target)) //nolint:unconvert // for macOS
+	mode := uint32(info.Sys().(*syscall.Stat_t).Mode) //nolint:unconvert // for macOS
+	return contentOf(mode, strings.NewReader(target))
 }

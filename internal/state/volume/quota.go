@@ -16,6 +16,7 @@ type room struct {
 	// quotaBytes is nil for the volume's.
 	quotaBytes                 atomic.Pointer[int64]
 	overdraftBytes, levelBytes atomic.Int64
+	allowsNames                atomic.Bool // see [View.AllowAnyNames]
 	restoring                  atomic.Bool
 }
 
@@ -78,6 +79,12 @@ func (w *View) Restoring() (done func()) {
 	return func() { w.room.restoring.Store(false) }
 }
 
+// AllowAnyNames lets files and names be made beyond every bound, until done is called. The caller must bound them.
+func (w *View) AllowAnyNames() (done func()) {
+	w.room.allowsNames.Store(true)
+	return func() { w.room.allowsNames.Store(false) }
+}
+
 // checkQuota returns whether the tree that holds ino may grow by so much.
 func (w *View) checkQuota(ino Inode, bytes int64) error { return w.checkOverdraft(ino, bytes, 0) }
 
@@ -107,6 +114,9 @@ func (w *View) metaLimit(quotaBytes int64) int64 {
 
 // checkMetaQuota is checkQuota for new files and names, which take memory too.
 func (w *View) checkMetaQuota(dir Inode, bytes int64) error {
+	if w.room.allowsNames.Load() {
+		return nil
+	}
 	if w.room.restoring.Load() {
 		return cmp.Or(w.volume.admitNames(&w.draft.state), w.checkLongerNames(dir, bytes))
 	}

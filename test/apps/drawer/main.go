@@ -47,7 +47,9 @@ func main() {
 	})
 	handle("GET /file/{path...}", show)
 	handle("DELETE /file/{path...}", func(_ io.Writer, _ io.Reader, name string) error { return os.RemoveAll(name) })
-	handle("GET /mark/{path...}", func(_ io.Writer, _ io.Reader, name string) error { return save(name, "x", os.O_APPEND) })
+	handle("GET /mark/{path...}", func(_ io.Writer, _ io.Reader, name string) error {
+		return save(name, "x", os.O_APPEND)
+	})
 	handle("GET /pid", func(w io.Writer, _ io.Reader, _ string) error { _, err := fmt.Fprint(w, self); return err })
 	handle("POST /crash", func(io.Writer, io.Reader, string) error {
 		time.AfterFunc(200*time.Millisecond, func() { os.Exit(1) })

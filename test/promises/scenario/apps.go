@@ -119,7 +119,8 @@ func outsideState(s *Stage) {
 		saved := s.askOf(name, "POST", "/stray", "")
 		isKept := func(after string) {
 			a := s.askOf(name, "GET", "/stray", "")
-			s.Claim(outsideStays, saved.Status == 200 && a.Status == 200, "%s, after %s: (%v) (%v)", name, after, saved, a)
+			isThere := saved.Status == 200 && a.Status == 200
+			s.Claim(outsideStays, isThere, "%s, after %s: (%v) (%v)", name, after, saved, a)
 		}
 		s.Wait(5 * time.Second)
 		isKept("a rest")
