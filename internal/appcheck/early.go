@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/layout"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
@@ -99,7 +99,7 @@ func (t *trial) startEarly(ctx context.Context, wait time.Duration) (shown []*an
 		return nil, err
 	}
 	t.head.Close()
-	options := layout.ForLayers(t.launcher.Spec, capture.Options{Locks: true})
+	options := app.ForLayers(t.launcher.Spec, capture.Options{Locks: true})
 	waiting, err := capture.NewStandby(filepath.Join(t.cfg.Dir, "standby"), t.volume, options)
 	if err != nil {
 		return nil, err

@@ -104,7 +104,7 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 }
 
 func (s *stage) startPrimary(ctx context.Context, syncs *syncTrap) (err error) {
-	options := layout.ForLayers(s.launcher.Spec, capture.Options{Locks: true, OnChange: s.stepper.onChange})
+	options := app.ForLayers(s.launcher.Spec, capture.Options{Locks: true, OnChange: s.stepper.onChange})
 	s.mount, err = capture.New(filepath.Join(s.cfg.Dir, "primary"), s.head, options)
 	if err != nil {
 		return err
@@ -228,7 +228,7 @@ func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string,
 		}
 	}
 	s.successors++
-	options := layout.ForLayers(s.launcher.Spec, capture.Options{Follow: true, Disposable: s.cfg.Spec.Disposable})
+	options := app.ForLayers(s.launcher.Spec, capture.Options{Follow: true, Disposable: s.cfg.Spec.Disposable})
 	if next.mount, err = capture.New(filepath.Join(s.cfg.Dir, fmt.Sprint("successor-", s.successors)), next.view, options); err != nil {
 		return err
 	}

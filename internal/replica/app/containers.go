@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/layers"
 )
 
@@ -121,4 +123,12 @@ type labelWriter struct {
 func (w labelWriter) Write(line []byte) (int, error) {
 	_, err := w.to.Write(append([]byte(w.label), line...))
 	return len(line), err
+}
+
+// ForLayers completes the options of a mount on which a spec's containers are to run.
+func ForLayers(s spec.Spec, options capture.Options) capture.Options {
+	if s.Layered {
+		options.LayersDir, options.Litter = layers.Dir, layout.LitterOf(s)
+	}
+	return options
 }

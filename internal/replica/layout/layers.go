@@ -15,7 +15,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -37,14 +36,6 @@ func LayerOf(s spec.Spec, img *image.Image, container string) string {
 
 // LitterOf returns what counts as litter in a spec's layers.
 func LitterOf(s spec.Spec) layers.Litter { return layers.Litter{BesideState: s.HasState()} }
-
-// ForLayers completes the options of a mount on which a spec's containers are to run.
-func ForLayers(s spec.Spec, options capture.Options) capture.Options {
-	if s.Layered {
-		options.LayersDir, options.Litter = layers.Dir, LitterOf(s)
-	}
-	return options
-}
 
 // MakeLayers makes those of a release that are missing, as its first start would. The view may be mounted, since no
 // container sees these names, provided that it has had some layer before.

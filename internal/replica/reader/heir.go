@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -36,7 +35,7 @@ type sharedMount struct {
 func (r *Reader) newMount(in *instance, dir string, view *volume.View) (_ *sharedMount, err error) {
 	m := &sharedMount{view: view}
 	m.containers.Store(1)
-	if m.Mount, err = capture.New(dir, view, layout.ForLayers(in.launcher.Spec, capture.Options{
+	if m.Mount, err = capture.New(dir, view, app.ForLayers(in.launcher.Spec, capture.Options{
 		Follow: true, Locks: in.live, Disposable: in.launcher.Spec.Disposable, UnnamedCompanions: true,
 		MaxPrivateBytes: maxPrivateBytes, Reads: r.cfg.Reads, Logger: r.cfg.Logger,
 		Processes: func() ([]int, error) { return m.running.Load().Pids() },

@@ -19,7 +19,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -103,7 +102,7 @@ func newRigWith(t testing.TB, img *image.Image, kind spec.Readers, adjust func(*
 		service.Env[name] = value
 	}
 	adjust(&service)
-	options := layout.ForLayers(service, capture.Options{Locks: kind == spec.ReadersLive})
+	options := app.ForLayers(service, capture.Options{Locks: kind == spec.ReadersLive})
 	g.mount, err = capture.New(filepath.Join(dir, "primary"), g.head, options)
 	check(t, err)
 	t.Cleanup(func() { check(t, g.mount.Close()) })

@@ -108,7 +108,7 @@ func (r *Rollout) runPrivately(
 		return err, nil
 	}
 	options := capture.Options{OverdraftBytes: capture.UsualOverdraftBytes, Crowded: r.cfg.Space.Crowded}
-	mount, err := box.Mount(sandbox.Rehearsal, view, layout.ForLayers(code.Spec, options))
+	mount, err := box.Mount(sandbox.Rehearsal, view, app.ForLayers(code.Spec, options))
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -44,7 +43,7 @@ func newLayered(t *testing.T, more string) *layered {
 	runtime := testkit.Must(container.NewRuntime(dir+"/containers", slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() { testkit.Check(t, runtime.Close()) })
 	declared := testkit.Must(spec.Parse("", []byte("name: a\nimage: a\nport: 8080\nstate: /data\n"+more))).WithLayers()
-	l := &layered{fullCopy: newCopy(t, memoryFor(4*fileBlocks)), options: layout.ForLayers(declared, capture.Options{})}
+	l := &layered{fullCopy: newCopy(t, memoryFor(4*fileBlocks)), options: app.ForLayers(declared, capture.Options{})}
 	l.cfg.IsOver = func(id.Release) bool { return false }
 	l.launcher = app.Launcher{
 		Runtime: runtime, Spec: declared,

@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
@@ -60,7 +59,7 @@ func (s *Store) StandByFor(ctx context.Context, pending release.Release, need st
 }
 
 func (s *Store) mountOptions(declared spec.Spec) capture.Options {
-	return layout.ForLayers(declared, capture.Options{
+	return app.ForLayers(declared, capture.Options{
 		Locks: declared.WatchesLocks(), Disposable: declared.Disposable, OverdraftBytes: capture.UsualOverdraftBytes,
 		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger,
 	})

@@ -16,6 +16,9 @@ import (
 // walkStep bounds the entries of one directory that a walk holds.
 const walkStep = 1024
 
+// maxPathBytes is the kernel's PATH_MAX.
+const maxPathBytes = 4096
+
 // Find returns the file at a path of the volume. It follows no link.
 func Find(view *volume.View, name string) (volume.Attr, error) {
 	attr, err := view.GetAttr(volume.RootInode)
@@ -46,7 +49,7 @@ func Walk(view *volume.View, dir string, visit func(name string, attr volume.Att
 }
 
 func walk(view *volume.View, dir string, inode volume.Inode, visit func(string, volume.Attr) error) error {
-	if len(dir) > syscall.PathMax { // An app can nest directories without end.
+	if len(dir) > maxPathBytes { // An app can nest directories without end.
 		return nil
 	}
 	for after := ""; ; {
