@@ -22,6 +22,8 @@ var (
 	EarlierStamps = Feature{since: 5}
 	// HopNumbers lets a primary add a parameter to a redirect that leads back, which any must hide from its app.
 	HopNumbers = Feature{since: 5}
+	// Departures lets a configuration record how far its members, and those that have left, had acknowledged the log.
+	Departures = Feature{since: 5}
 	// KeptAlarms lets a primary commit what it has seen its app write outside `state`.
 	KeptAlarms = Feature{since: 4}
 	// Layers lets a volume hold what each container writes outside `state`, with an overlay's whiteouts.

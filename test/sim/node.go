@@ -246,6 +246,7 @@ func (n *node) config() group.Options {
 	return group.Options{
 		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark, Machine: n.serial,
 		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain, Version: w.version,
+		TrustsMemory: w.trustsMemory(),
 		// Entries here are tiny, so only a tiny window is ever shut.
 		BurstBytes: []int64{4 << 20, 16 << 10, 1 << 10}[w.Seed%3],
 		OnEvent: func(kind, message string) {

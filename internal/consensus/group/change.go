@@ -66,6 +66,7 @@ func (g *Group) proposeConfiguration(next *Configuration) {
 	next.tagged = true
 	g.dateVotes(next)
 	g.placeTerms(next)
+	g.recordAcknowledgements(next)
 	g.proposed(g.raft.ProposeConfChange(&pb.ConfChangeV2{Context: encode(next)}))
 }
 

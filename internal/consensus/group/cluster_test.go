@@ -208,8 +208,8 @@ func (n *node) run(begin func(Options) (*Group, error)) {
 	n.suspects = map[id.Node]bool{}
 	n.group, err = begin(Options{
 		Self: n.name, Boot: c.boots, Log: n.wal.Log(logName), Peers: n, Mark: n.disk.mark, RetainBytes: 1 << 20, BurstBytes: 1 << 20,
-		Version: c.version,
-		Site:    n.site, ListedSite: func(node id.Node) id.Site { return n.mirror[node] },
+		Version: c.version, TrustsMemory: true,
+		Site: n.site, ListedSite: func(node id.Node) id.Site { return n.mirror[node] },
 		Contacts: func() []id.Node { return nil },
 		OnEvent:  func(_, message string) { c.printf("event: %s", message) },
 	})

@@ -98,6 +98,7 @@ func (r *Configuration) codeTagged(c wire.Codec) {
 		c.Record(func(c wire.Codec) {
 			m.codeFixed(c)
 			wire.TaggedNumber(c, 1, &m.VotesSince)
+			c.TaggedRecord(2, m.Acknowledged.Through != 0, m.Acknowledged.code)
 			c.EndTagged()
 		})
 	})
@@ -107,6 +108,7 @@ func (r *Configuration) codeTagged(c wire.Codec) {
 		wire.List(c, &r.TermsAt, func(at *Position) { at.code(c) })
 	})
 	c.TaggedRecord(4, r.Lossless.Through > 0, r.Lossless.code)
+	c.TaggedRecord(5, len(r.Departures) > 0, r.codeDepartures)
 	c.EndTagged()
 }
 

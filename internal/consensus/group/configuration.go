@@ -74,6 +74,8 @@ type Member struct {
 	Boot Boot
 	// VotesSince, unless it is zero, is an index from which every configuration has had its node among [Configuration.VoterNodes].
 	VotesSince id.Index
+	// Acknowledged is how far it had got when this configuration was proposed.
+	Acknowledged Acknowledged `json:"-"`
 }
 
 // maxMembers bounds a configuration, and with it all that is kept per member.
@@ -102,6 +104,8 @@ type Configuration struct {
 	TermsAt []Position
 	// Lossless tells which of the Restarts have undone no commit.
 	Lossless Lossless `json:",omitzero"`
+	// Departures are those of the nodes that have left most recently, oldest first. Some may have returned.
+	Departures []Departure `json:"-"`
 
 	// tagged says that it is encoded with tagged fields, as all are that were proposed at cluster version 3 or later.
 	tagged bool

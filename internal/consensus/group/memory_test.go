@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // newTrio always makes the same group, so a second one is a snapshot of the first, memory and all.
@@ -174,6 +175,8 @@ type revival struct {
 	byNotice bool // they hear of it from a member, and not from the catalog
 	// lacksTerms leaves the terms out of the group's record, as in one that 0.3.0 has stored.
 	lacksTerms bool
+	// distrustsMemory is as on a guest that has neither a generation ID nor --trust-memory.
+	distrustsMemory bool
 }
 
 // expectQuarantine checks that they end with their copies as they were, and that the group goes on.
@@ -203,7 +206,7 @@ func (v revival) expectQuarantine(t *testing.T) {
 	}
 	for _, name := range v.nodes {
 		n := c.node(name)
-		n.mayFail = true
+		n.mayFail, n.group.options.TrustsMemory = true, !v.distrustsMemory
 		if v.byNotice || v.restarts {
 			c.deliver([]envelope{{"d", d.group.packet(contact{node: name}, &configurationNotice{recorded})}})
 		} else {
@@ -237,11 +240,70 @@ func TestFormerMembersWhoseMemoryIsRestoredUnannouncedKeepTheirWrites(t *testing
 	}
 }
 
-// Their entries have the indexes and the term of others that the group has since compacted, so their disks look like
-// any old ones.
+// Their entries have the indexes and the term of others that the group has since compacted. Their logs may end anywhere
+// short of those that they had when they left, or just as far.
 func TestFormerMembersThatGoOnInTheirOldTermAndThenRestartKeepTheirWrites(t *testing.T) {
-	if !testkit.KnownBug(t, "a copy with a write that the group lacks is not kept") {
-		revival{nodes: []id.Node{"a", "b"}, writes: 1, restarts: true}.expectQuarantine(t)
+	for writes := 1; writes <= 16; writes++ {
+		revival{nodes: []id.Node{"a", "b"}, writes: writes, restarts: true, distrustsMemory: true}.expectQuarantine(t)
+	}
+}
+
+// b is down while it is removed, and another leader takes over meanwhile.
+func TestOnlyAFormerVoterWhoseDiskHasGoneBackIsQuarantined(t *testing.T) {
+	for name, v := range map[string]struct{ goesBack, trustsMemory, isQuarantined bool }{
+		"its disk is as it left it":       {},
+		"its disk is old":                 {goesBack: true, isQuarantined: true},
+		"and its memory cannot have been": {goesBack: true, trustsMemory: true},
+	} {
+		c, onlyB := newTrio(t), []id.Node{"b"}
+		a, b := c.node("a"), c.node("b")
+		old := b.disk.clone()
+		c.commitAt(a, passAll)
+		a.change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+		c.runFor(time.Second, c.settle)
+		c.crash(onlyB)
+		a.step(func(g *Group) { testkit.Must(g.Handover(c.now, "c", Swap{})) })
+		leader := c.node("c")
+		for _, change := range []Change{{Op: Promote, Node: "d"}, {Op: Remove, Node: "b"}} {
+			c.runFor(time.Second, c.settle)
+			leader.change(change)
+		}
+		c.runFor(time.Second, c.settle)
+		if v.goesBack {
+			b.disk = old
+		}
+		c.start(onlyB, "")
+		b.mayFail, b.group.options.TrustsMemory = true, v.trustsMemory
+		c.runWithCatalog(10*time.Second, leader.group.configuration, passAll)
+		if errors.Is(b.group.Err(), ErrTooOld) != v.isQuarantined || b.group.removed == v.isQuarantined {
+			t.Errorf("%s: %s (%v)", name, b.describe(), b.group.Err())
+		}
+	}
+}
+
+func TestALogFallsShortByItsLengthOrByAConfigurationThatItLacks(t *testing.T) {
+	g := newTrio(t).node("b").group
+	g.options.TrustsMemory = false
+	last, at := g.log.Last(), g.configuration.At.Index
+	for d, want := range map[Departure]bool{
+		{"b", g.self, Acknowledged{last, at}}:         false,
+		{"b", g.self, Acknowledged{last + 1, at}}:     true,
+		{"b", g.self, Acknowledged{last, at + 1}}:     true,
+		{"b", g.self - 1, Acknowledged{last + 1, at}}: false, // It has joined again since.
+		{"c", g.self, Acknowledged{last + 1, at}}:     false,
+	} {
+		if got := g.hasGoneBackSinceLeaving(&Configuration{Departures: []Departure{d}}); got != want {
+			t.Errorf("with %d entries and the configuration at %d, got %t for %+v", last, at, got, d)
+		}
+	}
+}
+
+func TestAConfigurationRecordsNoAcknowledgementsInMidUpgrade(t *testing.T) {
+	c := &cluster{t: t, version: version.NewGate(version.Oldest)}
+	c.form(1, []id.Node{"a", "b", "c"}, nil, []id.Node{"d", "e", "f"})
+	r := c.moveAway().group.newest()
+	if r.Departures != nil || slices.ContainsFunc(r.Members, func(m Member) bool { return m.Acknowledged.Through != 0 }) {
+		t.Errorf("it has what the previous release would drop: %+v", *r)
 	}
 }
 
@@ -259,6 +321,24 @@ func TestAVoterThatWasOnlyPausedWhileItsGroupMovedAwayIsRemoved(t *testing.T) {
 		if c.runWithCatalog(10*time.Second, d.group.configuration, passAll); !paused.group.removed {
 			t.Error(paused.describe())
 		}
+	}
+}
+
+func TestAVoterThatWasOnlyPausedIsRemovedThoughItDistrustsItsMemory(t *testing.T) {
+	c := newTrio(t)
+	c.commitAt(c.node("a"), passAll)
+	b := c.node("b")
+	paused := b.group
+	paused.options.TrustsMemory, paused.options.Contacts = false, func() []id.Node { return []id.Node{"d"} }
+	b.group = nil
+	c.announce([]id.Node{"b"})
+	d := c.moveAway()
+	c.commitAt(d, passAll)
+	b.group = paused
+	b.hearOf(d.group.configuration)
+	c.runWithCatalog(10*time.Second, d.group.configuration, passAll)
+	if !paused.removed {
+		t.Error(b.describe())
 	}
 }
 

@@ -4,11 +4,12 @@ package group
 // all that the copy has. But machines that are restored with their memory go on under their old IDs, with no restart to
 // mark what they commit. If they were a quorum, their copies have acknowledged writes that the group lacks.
 //
-// So before a member adopts a configuration, it looks for two kinds of evidence of that. Either ends it with
+// So before a member adopts a configuration, it looks for three kinds of evidence of that. Any ends it with
 // [ErrTooOld], so that its copy and its log are quarantined.
 //
 //   - The configuration says what stands at some indexes of its log, and the member has committed something else there.
 //   - Most of the member's voters have left the group, and yet they still confirm its leader.
+//   - The member's node has left the group, and had acknowledged more than its log now holds: see departure.go.
 
 import (
 	"slices"
@@ -58,7 +59,7 @@ func (g *Group) lacksOwnCommits(r *Configuration) bool {
 		}
 		return r.rulesOut(p)
 	}
-	return g.hasCommitted(isRuledOut) || g.hasCommittedDataAt(r.At.Index) || missedAVote
+	return g.hasCommitted(isRuledOut) || g.hasCommittedDataAt(r.At.Index) || missedAVote || g.hasGoneBackSinceLeaving(r)
 }
 
 // hasCommittedDataAt reports whether this member knows that the committed entry at an index is no configuration.

@@ -124,7 +124,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
 		Contacts: r.contacts, ListedSite: r.node.listedSite, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
 	}
-	config.MachineID = machine.ID()
+	config.MachineID, config.TrustsMemory = machine.ID(), r.node.Memos != nil
 	if s != nil {
 		config.Mark = s.Mark()
 	}

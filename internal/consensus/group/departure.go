@@ -1,0 +1,97 @@
+package group
+
+// Former members that are restored with their memory can go on in their old term, at indexes that the group has since
+// compacted. If they restart before they hear of the group, no term and no position shows that their entries are their
+// own. But their logs then lack what those members once acknowledged. So each configuration records how far its members
+// have got, and keeps that for the nodes that have left. A former voter whose log falls short is quarantined.
+//
+// Any quorum of old voters has such a member, because a leader hears from a quorum before it changes the configuration.
+// An old disk that holds no write of its own looks the same. So the rule is only for machines whose memory can go back
+// unannounced.
+
+import (
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/version"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// maxDepartures bounds [Configuration.Departures].
+const maxDepartures = 32
+
+// Acknowledged is committed log that a member is known to have had on its disk. The zero value is none.
+type Acknowledged struct {
+	Through id.Index
+	// Configuration is the index of one among those entries. It exposes a log that has grown as long in another way.
+	Configuration id.Index
+}
+
+func (a *Acknowledged) code(c wire.Codec) {
+	wire.Number(c, &a.Through)
+	wire.Number(c, &a.Configuration)
+}
+
+// Departure is what the group remembers of the last member on a node that has left it.
+type Departure struct {
+	Node   id.Node
+	Member id.Member
+	Acknowledged
+}
+
+func (r *Configuration) codeDepartures(c wire.Codec) {
+	wire.List(c, &r.Departures, func(d *Departure) {
+		wire.Text(c, &d.Node)
+		wire.Number(c, &d.Member)
+		d.code(c)
+	})
+}
+
+// recordAcknowledgements puts what this leader knows of each member's log into the next configuration.
+func (g *Group) recordAcknowledgements(next *Configuration) {
+	if !g.options.Version.Allows(version.Departures) {
+		return
+	}
+	for i := range next.Members {
+		m := &next.Members[i]
+		m.Acknowledged = g.acknowledgedBy(m.ID)
+	}
+	departures := slices.Clone(next.Departures)
+	for _, m := range g.configuration.Members {
+		acknowledged := g.acknowledgedBy(m.ID)
+		if next.On(m.Node) == nil && acknowledged.Through != 0 {
+			departures = slices.DeleteFunc(departures, func(d Departure) bool { return d.Node == m.Node })
+			departures = append(departures, Departure{m.Node, m.ID, acknowledged})
+		}
+	}
+	next.Departures = departures[max(len(departures)-maxDepartures, 0):]
+}
+
+// acknowledgedBy knows nothing of an ID that is about to be given out, since its node may have an empty disk.
+func (g *Group) acknowledgedBy(member id.Member) Acknowledged {
+	m := g.configuration.member(member)
+	if m == nil {
+		return Acknowledged{}
+	}
+	known := m.Acknowledged
+	// A later leader may replace entries that have not committed.
+	known.Through = max(known.Through, min(g.lead.followers[member].match, g.commit))
+	if known.Through >= g.configuration.At.Index {
+		known.Configuration = g.configuration.At.Index
+	}
+	return known
+}
+
+// hasGoneBackSinceLeaving reports whether this member takes itself for a voter, and a later configuration shows that
+// its node has left the group with more log than it has now.
+func (g *Group) hasGoneBackSinceLeaving(r *Configuration) bool {
+	own := g.configuration.On(g.options.Self)
+	mayHaveOwnWrites := own != nil && own.Voter && !g.lost && !g.options.TrustsMemory
+	if !mayHaveOwnWrites {
+		return false
+	}
+	return slices.ContainsFunc(r.Departures, func(d Departure) bool {
+		fallsShort := g.log.Last() < d.Through || g.newest().At.Index < d.Configuration
+		return d.Node == own.Node && own.ID <= d.Member && fallsShort
+	})
+}
