@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -70,8 +71,10 @@ type node struct {
 	slowUntil  time.Duration
 	process    int // counts boots
 	up, paused bool
+	pausedAt   time.Duration
 	backlog    []func() // what arrived during a pause
 
+	severance   *peer.Severance
 	wal         *wal.WAL
 	machine     machine
 	member      *member // nil in a run of the group only
@@ -110,6 +113,10 @@ func (n *node) log() *wal.Log { return n.wal.Log(logName) }
 func (n *node) check(err error) bool {
 	switch {
 	case err == nil:
+	case errors.Is(err, group.ErrSevered):
+		n.w.note("severed", "%s", n.name)
+		n.kill()
+		n.w.after(200*time.Millisecond, n.boot)
 	case n.failing:
 		n.w.note("disk error", "%s: %v", n.name, err)
 		if n.w.GroupOnly || n.w.oneIn(2) {
@@ -150,7 +157,7 @@ func (n *node) boot() {
 		w.after(n.offUntil-w.now, n.boot)
 		return
 	}
-	n.up = true
+	n.up, n.severance = true, new(peer.Severance)
 	n.disk.SetCapacity(diskBytes)
 	n.process++
 	for _, peer := range w.nodes {
