@@ -113,10 +113,6 @@ func (n *node) log() *wal.Log { return n.wal.Log(logName) }
 func (n *node) check(err error) bool {
 	switch {
 	case err == nil:
-	case errors.Is(err, group.ErrSevered):
-		n.w.note("severed", "%s", n.name)
-		n.kill()
-		n.w.after(200*time.Millisecond, n.boot)
 	case n.failing:
 		n.w.note("disk error", "%s: %v", n.name, err)
 		if n.w.GroupOnly || n.w.oneIn(2) {
