@@ -31,7 +31,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/replica/unarchived"
@@ -93,13 +92,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 	})
 	h.loadRecords()
 	h.Peers.OnMessage(h.receive)
-	severance := new(peer.Severance)
 	h.Peers.OnChange(func(node id.Node) {
-		if node != h.Self && severance.Note(h.Clock(), node, h.Peers.Alive(node)) {
-			for _, m := range h.allMembers() {
-				m.Severed()
-			}
-		}
 		h.Inquiries.PeerChanged(node)
 		h.SetAside.PeerChanged(node)
 		for _, m := range h.allMembers() {

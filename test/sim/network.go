@@ -100,9 +100,6 @@ func (net *network) reassess(n, peer *node) {
 		}
 		l.alive, l.process = works, peer.process
 		n.step(func(g *group.Group) { g.LivenessChanged(n.now(), peer.name) })
-		if n.severance.Note(n.now(), peer.name, works) {
-			n.step(func(g *group.Group) { g.Severed(n.now()) })
-		}
 	})
 }
 

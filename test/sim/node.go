@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -71,10 +70,8 @@ type node struct {
 	slowUntil  time.Duration
 	process    int // counts boots
 	up, paused bool
-	pausedAt   time.Duration
 	backlog    []func() // what arrived during a pause
 
-	severance   *peer.Severance
 	wal         *wal.WAL
 	machine     machine
 	member      *member // nil in a run of the group only
@@ -153,7 +150,7 @@ func (n *node) boot() {
 		w.after(n.offUntil-w.now, n.boot)
 		return
 	}
-	n.up, n.severance = true, new(peer.Severance)
+	n.up = true
 	n.disk.SetCapacity(diskBytes)
 	n.process++
 	for _, peer := range w.nodes {

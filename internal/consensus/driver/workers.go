@@ -25,9 +25,6 @@ func (d *Driver) LivenessChanged(node id.Node) {
 	d.inputs.Raise()
 }
 
-// Severed is [group.Group.Severed].
-func (d *Driver) Severed() { d.with(d.group.Severed) }
-
 // Tick has the group look again at all that may have become due. It never blocks.
 func (d *Driver) Tick() {
 	d.wantTick.Store(true)

@@ -167,26 +167,6 @@ func TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop(t *testi
 	second.expectStoppedWith(later)
 }
 
-func TestAVoterThatIsSeveredByARestoreOfItsMemoryLosesNothing(t *testing.T) {
-	for _, cutOff := range []time.Duration{10 * time.Second, time.Minute} {
-		c := newTrio(t)
-		recorded := c.node("a").group.configuration
-		written := c.commitAt(c.node("a"), func(e envelope) bool { return e.To != "c" })
-		c.restoreMemory([]id.Node{"b"}, false)
-		b := c.node("b")
-		b.mayFail, b.group.options.TrustsMemory = true, false
-		b.step(func(g *Group) { g.Severed(c.now) })
-		if b.group.Err() != nil {
-			c.crash([]id.Node{"b"})
-			c.start([]id.Node{"b"}, "")
-		}
-		c.runWithCatalog(cutOff, recorded, c.split([]id.Node{"a"}))
-		if n := c.leaderWithout(written); n != nil {
-			t.Errorf("with a cut off for %v, a leader lacks a committed entry: %s", cutOff, n.describe())
-		}
-	}
-}
-
 // A revival is two former members that come back with their memory, unannounced, and commit writes of their own.
 type revival struct {
 	nodes    []id.Node // With a, which led, they go on in their old term.

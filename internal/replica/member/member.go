@@ -351,13 +351,6 @@ func (m *Member) LivenessChanged(node id.Node) {
 	}
 }
 
-// Severed reports a [peer.Severance].
-func (m *Member) Severed() {
-	if r := m.view.Load().run; r != nil {
-		r.driver.Severed()
-	}
-}
-
 // SuspicionChanged reports a change of [peer.Mesh.Suspects].
 func (m *Member) SuspicionChanged(node id.Node) {
 	if m.actsOnSuspicionOf(node) {
