@@ -8,6 +8,9 @@ package group
 // Any quorum of old voters has such a member, because a leader hears from a quorum before it changes the configuration.
 // An old disk that holds no write of its own looks the same. So the rule is only for machines whose memory can go back
 // unannounced.
+//
+// The same record exposes a present member that is restored with its memory, before its vote can elect a leader that
+// lacks what it has forgotten. Any voter's disk can show that, if a configuration has committed since the snapshot.
 
 import (
 	"slices"
@@ -91,7 +94,18 @@ func (g *Group) hasGoneBackSinceLeaving(r *Configuration) bool {
 		return false
 	}
 	return slices.ContainsFunc(r.Departures, func(d Departure) bool {
-		fallsShort := g.log.Last() < d.Through || g.newest().At.Index < d.Configuration
-		return d.Node == own.Node && own.ID <= d.Member && fallsShort
+		return d.Node == own.Node && own.ID <= d.Member && g.fallsShortOf(d.Acknowledged)
 	})
+}
+
+// hasForgottenAcknowledgements reports whether a later configuration credits the ID that this run holds with more log
+// than it has. A run that has taken its disk on trust may only be catching up.
+func (g *Group) hasForgottenAcknowledgements(r *Configuration) bool {
+	own := r.member(g.self)
+	knowsItsDisk := own != nil && !g.belowMinLog() && g.mayCallLossless()
+	return knowsItsDisk && g.fallsShortOf(own.Acknowledged)
+}
+
+func (g *Group) fallsShortOf(a Acknowledged) bool {
+	return g.log.Last() < a.Through || g.newest().At.Index < a.Configuration
 }

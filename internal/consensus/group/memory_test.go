@@ -167,6 +167,30 @@ func TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop(t *testi
 	second.expectStoppedWith(later)
 }
 
+// c has restarted since the snapshot, so its node cannot expose the restore. But its disk has a later configuration.
+func TestAVoterWhoseMemoryIsRestoredElectsNobodyWhoKnowsOfItsLaterLog(t *testing.T) {
+	c, onlyC := newTrio(t), []id.Node{"c"}
+	a := c.node("a")
+	c.commitAt(a, passAll)
+	a.change(Change{Op: Add, Node: "d", Site: "d", Kind: Witness})
+	c.runFor(time.Second, c.settle)
+	c.stop(onlyC)
+	c.start(onlyC, "")
+	c.runFor(time.Second, c.settle)
+	recorded := a.group.configuration
+	written := c.commitAt(a, func(e envelope) bool { return e.To != "c" && e.To != "d" })
+	c.crash([]id.Node{"a"})
+	c.restoreMemory([]id.Node{"b"}, false)
+	b := c.node("b")
+	b.mayFail = true
+	b.believe([]id.Node{"a"}, false)
+	c.runWithCatalog(10*time.Second, recorded, passAll)
+	c.expectNoLeaderWithout(written)
+	if !errors.Is(b.group.Err(), ErrTooOld) {
+		t.Error(b.describe())
+	}
+}
+
 // A revival is two former members that come back with their memory, unannounced, and commit writes of their own.
 type revival struct {
 	nodes    []id.Node // With a, which led, they go on in their old term.
