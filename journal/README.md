@@ -43,6 +43,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Rejoining](rejoin.md) | What may a member believe after a crash? |
 | [Clean stops](clean-stops.md) | Why is the record of a clean stop kept in memory until the machine shuts down? |
 | [Trusted clocks](trusted-clocks.md) | When may a node time a read by its own clock? |
+| [Restored memory](restored-memory.md) | What can be done about a machine that goes back with its memory, unannounced? |
 | [Going on after a crash](crashes.md) | How does a majority with sound disks go on, with no trust in an old disk? |
 | [Former members](former-members.md) | How do members that have all restarted know that they are still the group? |
 | [Erasing](erasing.md) | What may a node erase when it learns of a deletion late? |

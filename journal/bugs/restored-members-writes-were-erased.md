@@ -18,3 +18,5 @@ To try: have the configuration keep how far each departed member had acknowledge
 
 **Tests.** `TestFormerMembersWhoseMemoryIsRestoredUnannouncedKeepTheirWrites`, `TestAVoterThatWasOnlyPausedWhileItsGroupMovedAwayIsRemoved`. No real machine was restored.
 Expected to fail: `TestFormerMembersThatGoOnInTheirOldTermAndThenRestartKeepTheirWrites`.
+
+**Later.** That idea [was built](../restored-memory.md), and the test passes.

@@ -296,7 +296,7 @@ func (n *node) tooOld(err error) bool {
 }
 
 // trustsMemory is the same at all nodes. The runs without it quarantine the old disks of former members.
-func (w *world) trustsMemory() bool { return w.Seed%2 == 0 }
+func (w *world) trustsMemory() bool { return w.Seed%2 == 1 }
 
 // isFormerOnOldDisk reports whether the node has left the group at some time, and its disk has been put back.
 func (n *node) isFormerOnOldDisk() bool {

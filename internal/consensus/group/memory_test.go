@@ -59,7 +59,7 @@ func (c *cluster) commitAt(n *node, passes func(envelope) bool) Position {
 // leaderWithout returns a node that leads, though it lacks a committed entry, or nil.
 func (c *cluster) leaderWithout(written Position) *node {
 	for _, n := range c.nodes {
-		if g := n.group; g.lead != nil && g.established() && g.Status().Commit > 0 && !g.holds(written) {
+		if g := n.group; g != nil && g.established() && g.Status().Commit > 0 && !g.holds(written) {
 			return n
 		}
 	}
@@ -119,8 +119,17 @@ func restoreOneMemory(t *testing.T, told bool) (*cluster, Position) {
 
 // moveAway takes a trio from a, b and c to d, e and f, and returns its leader.
 func (c *cluster) moveAway() *node {
-	leader := c.node(c.node("a").group.leader.node)
-	voters := append(slices.DeleteFunc([]id.Node{"a", "b", "c"}, func(name id.Node) bool { return name == leader.name }), leader.name)
+	leader := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.group != nil && n.group.lead != nil })]
+	// One that is down goes first, and the leader last.
+	var down, following []id.Node
+	for _, n := range c.nodes[:3] {
+		if n.group == nil {
+			down = append(down, n.name)
+		} else if n != leader {
+			following = append(following, n.name)
+		}
+	}
+	voters := slices.Concat(down, following, []id.Node{leader.name})
 	for i, name := range []id.Node{"d", "e", "f"} {
 		old := voters[i]
 		if old == leader.name {
@@ -165,6 +174,14 @@ func TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop(t *testi
 	c.meet()
 	c.node("a").expectStoppedWith(written)
 	second.expectStoppedWith(later)
+}
+
+// b and c are just as they would be if b had been paused, and a lost. They must then go on without an operator.
+func TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing(t *testing.T) {
+	if !testkit.KnownBug(t, "a leader lacks the committed entry") {
+		c, written := restoreOneMemory(t, false)
+		c.expectNoLeaderWithout(written)
+	}
 }
 
 // c has restarted since the snapshot, so its node cannot expose the restore. But its disk has a later configuration.
@@ -334,35 +351,28 @@ func TestAConfigurationRecordsNoAcknowledgementsInMidUpgrade(t *testing.T) {
 // It still believes in its leader when it hears that all its voters have been replaced.
 func TestAVoterThatWasOnlyPausedWhileItsGroupMovedAwayIsRemoved(t *testing.T) {
 	for _, name := range []id.Node{"a", "b"} {
-		c := newTrio(t)
-		d := c.moveAway()
-		c.commitAt(d, passAll)
-		paused := newTrio(t).node(name)
-		paused.cluster = c
-		paused.group.options.Contacts = func() []id.Node { return []id.Node{"d"} }
-		c.nodes[slices.Index(c.nodes, c.node(name))] = paused
-		paused.hearOf(d.group.configuration)
-		if c.runWithCatalog(10*time.Second, d.group.configuration, passAll); !paused.group.removed {
-			t.Error(paused.describe())
+		for _, trustsMemory := range []bool{false, true} {
+			c := newTrio(t)
+			c.commitAt(c.node("a"), passAll)
+			n := c.node(name)
+			paused := n.group
+			paused.options.TrustsMemory = trustsMemory
+			paused.options.Contacts = func() []id.Node { return []id.Node{"d"} }
+			n.group = nil
+			c.announce([]id.Node{name})
+			c.runFor(2*time.Second, c.settle)
+			d := c.moveAway()
+			c.commitAt(d, passAll)
+			n.group = paused
+			n.hearOf(d.group.configuration)
+			if paused.doubt == nil {
+				t.Error("it no longer believed in its leader, so the test shows nothing")
+			}
+			c.runWithCatalog(10*time.Second, d.group.configuration, passAll)
+			if !paused.removed {
+				t.Error(n.describe())
+			}
 		}
-	}
-}
-
-func TestAVoterThatWasOnlyPausedIsRemovedThoughItDistrustsItsMemory(t *testing.T) {
-	c := newTrio(t)
-	c.commitAt(c.node("a"), passAll)
-	b := c.node("b")
-	paused := b.group
-	paused.options.TrustsMemory, paused.options.Contacts = false, func() []id.Node { return []id.Node{"d"} }
-	b.group = nil
-	c.announce([]id.Node{"b"})
-	d := c.moveAway()
-	c.commitAt(d, passAll)
-	b.group = paused
-	b.hearOf(d.group.configuration)
-	c.runWithCatalog(10*time.Second, d.group.configuration, passAll)
-	if !paused.removed {
-		t.Error(b.describe())
 	}
 }
 
