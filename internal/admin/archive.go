@@ -104,7 +104,7 @@ func (a archives) origin(r *http.Request, source ArchiveSource) (*restore.Origin
 		return nil, errorf(Invalid, "%v", err)
 	}
 	if a.Restorer == nil {
-		return nil, errorf(Conflict, "this node has no archives")
+		return nil, errNoArchives
 	}
 	record, err := a.Catalog.FetchOnceOpen(r.Context(), id.ParentOf(name))
 	if err != nil {
@@ -167,9 +167,14 @@ func (a archives) archived(r *http.Request, source ArchiveSource) (*restore.Orig
 	return origin, nil
 }
 
+var errNoArchives = errorf(Conflict, "this node has no archives")
+
 // moment also returns the time that the request means.
 func (a archives) moment(r *http.Request, request MomentRequest) (m *restore.Moment, at time.Time, err error) {
-	now := time.Now().Round(0)
+	if a.Restorer == nil {
+		return nil, at, errNoArchives
+	}
+	now := a.Restorer.Now()
 	switch at = request.At; {
 	case request.Ago != nil:
 		at = now.Add(-request.Ago.Abs())

@@ -95,6 +95,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 	h.Peers.OnChange(func(node id.Node) {
 		h.Inquiries.PeerChanged(node)
 		h.SetAside.PeerChanged(node)
+		h.WallClock.PeerChanged()
 		for _, m := range h.allMembers() {
 			m.LivenessChanged(node)
 		}
@@ -124,6 +125,7 @@ func (h *Host) Run(ctx context.Context) error {
 	background.Go(func() { h.keepScrubbing(ctx) })
 	background.Go(func() { h.keepTendingUnread(ctx) })
 	background.Go(func() { h.followNodes(ctx) })
+	background.Go(func() { h.WallClock.Run(ctx) })
 	background.Go(func() { h.unarchived.Run(ctx) })
 	h.followServices(ctx)
 

@@ -130,7 +130,7 @@ func (t *tending) takeOver(ctx context.Context, l *member.Lead, old catalog.Serv
 		return fmt.Errorf("take over the request IDs of %s: %w", old.ID, err)
 	}
 	t.m.ExpectName()
-	stop := catalog.Stop{Reported: stopped.Reported, Archived: stopped.Unarchived == nil}
+	stop := catalog.Stop{Reported: stopped.Reported, Archived: stopped.Unarchived == nil, Now: t.WallClock.Now}
 	record, err := t.editSuccessor(ctx, old.ID.Name, catalog.TakeOver(t.m.ID, stop))
 	if ending := record.EndingOf(old.ID); err == nil && ending.Archived {
 		t.m.Record("restore-finished", fmt.Sprintf("a restore has taken over; `driftwell restore %s --at %s` undoes it",

@@ -670,7 +670,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A crash during the first base leaves a gap](a-crash-during-the-first-base-leaves-a-gap.md)
 - [An export cannot pass its filesystem's limit (open)](an-export-cannot-pass-its-filesystems-limit.md)
 - [A lost cluster's last writes are not in its archive (open)](a-lost-clusters-last-writes-are-not-archived.md)
-- [A primary's wrong clock makes a restore choose another moment (open)](a-wrong-clock-chooses-another-moment.md)
+- [A primary's wrong clock makes a restore choose another moment](a-wrong-clock-chooses-another-moment.md)
 - [A restore ran undone writes again if the archive had ended before the service](a-restore-ran-writes-again-that-its-archive-never-saw.md)
 - [A deleted service's restore went back to a store that its owner had left](a-restore-went-back-to-a-store-that-its-owner-had-left.md)
 - [A recovered instance was archived against its service's spec](a-recovered-instance-was-archived-against-its-spec.md)

@@ -128,3 +128,21 @@ func TestAnOutageAsARestoreStopsTheServiceLeavesNoGap(t *testing.T) {
 		}
 	})
 }
+
+func TestAPrimarysWrongClockGivesNoOtherMomentsState(t *testing.T) {
+	for _, clockError := range []time.Duration{time.Minute, -time.Minute, 24 * time.Hour} {
+		t.Run(clockError.String(), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, store := newArchivingCluster(t)
+				c.create(specWith("never", ""))
+				c.book(c.machines[0], "first")
+				c.machines[0].clockError.Store(int64(clockError))
+				c.book(c.machines[0], "second")
+				then, version := c.settledMoment(c.machines[0])
+				time.Sleep(time.Second)
+				c.book(c.machines[0], "third")
+				c.expectRestorable(store, then, version)
+			})
+		})
+	}
+}

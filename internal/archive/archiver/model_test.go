@@ -27,7 +27,7 @@ type model struct {
 }
 
 func (m *model) note(moments ...moment) {
-	if m.moments = append(m.moments, moments...); m.gate.Allows(version.LogStamps) {
+	if m.moments = append(m.moments, moments...); m.hasStamps() {
 		m.proven = append(m.proven, moments...)
 	}
 }

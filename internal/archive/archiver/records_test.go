@@ -289,21 +289,6 @@ func TestNowHasALostClustersLastAcknowledgedWrite(t *testing.T) {
 	}
 }
 
-func TestAPrimarysWrongClockGivesNoOtherMomentsState(t *testing.T) {
-	if testkit.KnownBug(t, "another moment's state") {
-		return
-	}
-	const ahead = time.Minute
-	r := newRig(t)
-	a := r.lead()
-	r.shipped(a)
-	r.wall.Add(int64(ahead))
-	wanted := r.shipped(a)[1]
-	if text, err := r.restore(wanted.at.Add(-ahead)); err == nil && text != wanted.text {
-		t.Fatalf("the true time of %s gives another moment's state, %s", wanted.text, text)
-	}
-}
-
 func TestANewAccountDoesNotOwnTheArchivesOfALostOneOfItsName(t *testing.T) {
 	r := newRig(t)
 	r.record.Tenant, r.account = "acme", "first"

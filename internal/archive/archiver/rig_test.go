@@ -112,6 +112,8 @@ func newRigAt(t *testing.T, cluster version.Cluster) *rig {
 	return r
 }
 
+func (r *rig) hasStamps() bool { return r.gate.Allows(version.ArchiveRecords) }
+
 func (r *rig) must(err error) {
 	r.t.Helper()
 	if err != nil {
@@ -267,7 +269,7 @@ func (r *rig) write(quiet bool) moment {
 	now := r.now()
 	r.must(r.encoder.Encode(cut, func(part []byte, _ bool) error {
 		e := entry.Entry{Kind: entry.Part, Moment: entry.Moment{Quiet: quiet}, Payload: part}
-		if r.gate.Allows(version.LogStamps) {
+		if r.hasStamps() {
 			e.Stamp = entry.Stamp{UnixNano: now.UnixNano(), Version: cut.Version(), Release: r.current().Number}
 		}
 		r.commit(e.Encode())

@@ -31,7 +31,9 @@ type Restorer struct {
 	Stores   *archive.Stores
 	Operator *operator.Client
 	Vault    *release.Vault
-	Stage    func(id.Tenant) (*founding.Staged, error)
+	// Now is the clock that dates the archive.
+	Now   func() time.Time
+	Stage func(id.Tenant) (*founding.Staged, error)
 	// Directory sees to the list of instances in a rebuilt volume. It is Restore of package directory.
 	Directory func(head *volume.View, present catalog.Service, at time.Time) (founding.Listing, error)
 	// Succeed has a service go on from a staged volume.

@@ -71,13 +71,18 @@ type Stop struct {
 	Reported *Retired
 	// Archived says that the archive has all of its writes.
 	Archived bool
+	// Now is the clock that dates the archive. It defaults to the machine's.
+	Now func() time.Time
 }
 
 func (s *Service) takeOver(stop Stop) {
 	next := *s.Successor
 	s.Successor, s.Displaced = nil, s.displacing()
 	ending := s.handOn(*cmp.Or(stop.Reported, &Retired{}), next.Founder)
-	ending.At, ending.Confirmed, ending.Archived = time.Now().UTC(), stop.Reported != nil, stop.Archived
+	if stop.Now == nil {
+		stop.Now = time.Now
+	}
+	ending.At, ending.Confirmed, ending.Archived = stop.Now().UTC(), stop.Reported != nil, stop.Archived
 	s.ID.Incarnation, s.ImageDigest = next.Incarnation, next.Needs.ImageDigest
 	s.Primary, s.Members, s.Voting = next.Group.Primary, next.Group.Members, next.Group.Voting
 	s.Spec.F, s.Spec.Sites = next.Needs.F, next.Needs.Sites

@@ -4,27 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/schedule"
 )
 
-// MethodClock asks a node for the time on its wall clock. One that does not know the method is left out.
-const MethodClock = "replica.clock"
-
-const clockTimeout = time.Second
-
 func (m *Member) newJobRunner() *schedule.Runner {
 	return &schedule.Runner{
 		Member: scheduled{m}, Node: m.node.Self, Tenant: m.Sandbox.Tenant, Turns: m.node.jobTurns,
-		Output: &m.Sandbox.Output, Logger: m.logger, Now: time.Now,
+		Output: &m.Sandbox.Output, Logger: m.logger, Now: m.node.WallClock.Reached,
 	}
 }
 
@@ -82,19 +75,8 @@ type scheduled struct{ *Member }
 func (m scheduled) Awake() bool { return m.awake() }
 
 func (m scheduled) ClockLag(ctx context.Context) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
-	defer cancel()
-	others := m.others(m.view.Load().standing.nodes)
-	var lags []time.Duration
-	for _, reply := range peer.CallAll[time.Time](ctx, m.node.Peers, others, MethodClock, struct{}{}) {
-		if reply.Err == nil {
-			lags = append(lags, max(time.Until(reply.Value), 0))
-		}
-	}
-	if len(lags) == 0 {
-		return 0
-	}
-	return slices.Min(lags)
+	m.node.WallClock.Ask(ctx)
+	return m.node.WallClock.Spread()
 }
 
 func (m scheduled) Book() (book jobs.Book, _ error) {

@@ -2,15 +2,16 @@ package primary
 
 import (
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func TestACutIsStampedWithItsTimeVersionAndRelease(t *testing.T) {
-	report := new(shipper).conclude(entry.Entry{Kind: entry.Report}, &shipment{version: 7, release: 2}).Encode()
-	stamp := testkit.Must(entry.Decode(report)).Stamp
-	if stamp.UnixNano == 0 || stamp.Version != 7 || stamp.Release != 2 {
+func TestACutIsStampedByTheClockThatItIsGiven(t *testing.T) {
+	p := &shipper{now: func() time.Time { return time.Unix(0, 5) }}
+	report := p.conclude(entry.Entry{Kind: entry.Report}, &shipment{version: 7, release: 2}).Encode()
+	if stamp := testkit.Must(entry.Decode(report)).Stamp; stamp != (entry.Stamp{UnixNano: 5, Version: 7, Release: 2}) {
 		t.Errorf("the stamp is %+v", stamp)
 	}
 }

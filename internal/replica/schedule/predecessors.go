@@ -34,8 +34,8 @@ func (r *Runner) mayRunElsewhere(record *jobs.Record) bool {
 	return time.Since(r.unfinished[record.Name].at) < primary.JobLease+leaseMargin
 }
 
-// allowForSlowClock moves the epoch's beginning to what the other members' clocks then showed, if this one is behind
-// them all. It must precede any commit of a book that was written in another epoch.
+// allowForSlowClock moves the epoch's beginning to what the other nodes' clocks then showed, if it was noticed by one
+// that is behind. It must precede any commit of a book that was written in another epoch.
 func (r *Runner) allowForSlowClock(ctx context.Context, writtenIn string) {
 	r.mu.Lock()
 	epoch, done := r.epoch, r.corrected == r.epoch
@@ -47,7 +47,8 @@ func (r *Runner) allowForSlowClock(ctx context.Context, writtenIn string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.epoch == epoch {
-		r.epoch.Noticed = epoch.Noticed.Add(min(lag, jobs.ClockSlack))
+		then := r.now().Add(lag - time.Since(r.noticedAt))
+		r.epoch.Noticed = epoch.Noticed.Add(min(max(then.Sub(epoch.Noticed), 0), jobs.ClockSlack))
 		r.corrected = r.epoch
 	}
 }

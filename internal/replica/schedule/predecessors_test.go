@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/wallclock"
 )
 
 func TestTheNextPrimaryWaitsOutTheLeaseOfAnUnfinishedRun(t *testing.T) {
@@ -54,20 +56,46 @@ func TestASlowClockRepeatsNoTimeWhoseClaimWasLost(t *testing.T) {
 	})
 }
 
+// askTwoRightClocks gives the runner the clock that a node has, with two peers whose clocks are right.
+func (s *service) askTwoRightClocks() *wallclock.Clock {
+	began := time.Now()
+	clock := wallclock.New(wallclock.Config{
+		Own: s.now, Boot: func() time.Duration { return time.Since(began) },
+		Peers: func() []id.Node { return []id.Node{"b", "c"} },
+		Ask:   func(context.Context, id.Node) (time.Time, error) { return time.Now(), nil },
+	})
+	s.runner.Now = clock.Reached
+	return clock
+}
+
 func TestAFastClockAtALostPrimaryRepeatsNoTime(t *testing.T) {
-	if testkit.KnownBug(t, `it ran for .*T01:00:00Z\], want \[\]`) {
-		return
-	}
 	hourly(t, func(s *service) {
+		s.askTwoRightClocks().Ask(s.t.Context())
 		s.skew.Store(int64(5 * time.Minute))
 		s.live(56 * time.Minute)
-		s.expect("01:00")
+		s.expect()
 		testkit.Check(s.t, systemfile.Jobs.Remove(s.head))
 		s.epoch = "restored"
 		s.skew.Store(0)
 		s.failOver()
 		s.live(10 * time.Minute)
-		s.expect()
+		s.expect("01:00")
+	})
+}
+
+func TestASlowClockThatIsOutvotedOnlyLaterRepeatsNoTime(t *testing.T) {
+	hourly(t, func(s *service) {
+		s.live(61 * time.Minute)
+		s.expect("01:00")
+		testkit.Check(s.t, systemfile.Jobs.Remove(s.head))
+		s.epoch = "restored"
+		s.skew.Store(int64(-5 * time.Minute))
+		s.failOver()
+		clock := s.askTwoRightClocks()
+		s.live(time.Minute)
+		clock.Ask(s.t.Context())
+		s.live(70 * time.Minute)
+		s.expect("02:00")
 	})
 }
 

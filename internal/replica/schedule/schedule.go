@@ -37,7 +37,7 @@ type Member interface {
 	// WithPrimary wakes the service, and calls f with a primary of that release, and with the release's secrets.
 	// If briefly is set, a service that was asleep goes back to sleep soon afterwards.
 	WithPrimary(ctx context.Context, of id.Release, briefly bool, f func(Primary, map[string]string) error) error
-	// ClockLag returns by how much this node's wall clock is behind those of all the other members that answer.
+	// ClockLag asks other nodes for the time, and returns by how much [Runner.Now] may then be behind.
 	ClockLag(ctx context.Context) time.Duration
 	// Record adds an event.
 	Record(kind, message string)
@@ -51,7 +51,7 @@ type Runner struct {
 	Turns  *Turns
 	Output *app.Output
 	Logger *slog.Logger
-	// Now reads the wall clock.
+	// Now returns the time that most clocks have reached. Until other nodes have answered, that is by this node's.
 	Now func() time.Time
 
 	mu    sync.Mutex
@@ -60,6 +60,8 @@ type Runner struct {
 	// foreseen was noticed when the count of its causes last changed.
 	foreseen jobs.Epoch
 	causes   uint64
+	// noticedAt and foreseenAt are when those two were noticed, on the monotonic clock.
+	noticedAt, foreseenAt time.Time
 	// corrected is the last epoch that has allowed for a slow clock.
 	corrected jobs.Epoch
 	// recorded names the epoch that is in the book, or on its way there.
@@ -107,7 +109,7 @@ func (r *Runner) Tick(ctx context.Context, epoch string, history release.History
 func (r *Runner) Postpone(epoch string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.epoch = jobs.Epoch{Name: epoch, Noticed: r.now()}
+	r.epoch, r.noticedAt = jobs.Epoch{Name: epoch, Noticed: r.now()}, time.Now()
 }
 
 // Foresee must precede each Tick and Report. It names the epoch that this member would begin, and counts the causes
@@ -117,7 +119,7 @@ func (r *Runner) Foresee(epoch string, causes uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.foreseen.Name != epoch || r.causes != causes {
-		r.foreseen, r.causes = jobs.Epoch{Name: epoch, Noticed: r.now()}, causes
+		r.foreseen, r.foreseenAt, r.causes = jobs.Epoch{Name: epoch, Noticed: r.now()}, time.Now(), causes
 	}
 }
 
@@ -127,9 +129,9 @@ func (r *Runner) now() time.Time { return r.Now().Round(0).UTC() }
 // observe takes in a new epoch or release. The caller holds mu.
 func (r *Runner) observe(epoch string, history release.History, now time.Time) {
 	if isNew := r.epoch.Name != epoch; isNew && r.foreseen.Name == epoch {
-		r.epoch = r.foreseen
+		r.epoch, r.noticedAt = r.foreseen, r.foreseenAt
 	} else if isNew {
-		r.epoch = jobs.Epoch{Name: epoch, Noticed: now}
+		r.epoch, r.noticedAt = jobs.Epoch{Name: epoch, Noticed: now}, time.Now()
 	}
 	current := history.Current()
 	if r.plan == nil {
