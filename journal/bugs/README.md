@@ -491,6 +491,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The archive of a forgotten key could not be erased](the-archive-of-a-forgotten-key-could-not-be-erased.md)
 - [A backup failed while a part was sent again](a-backup-failed-while-a-part-was-sent-again.md)
 - [An abandoned history passed for the latest](an-abandoned-history-passed-for-the-latest.md)
+- [Two crashes in quick succession left a gap in the archive](two-quick-crashes-left-a-gap.md)
+- [A small disk kept no log for the archive](a-small-disk-kept-no-log-for-the-archive.md)
 - [A narrow link stopped the archive](a-narrow-link-stopped-the-archive.md)
 - [A renewal did not mend a release](a-renewal-did-not-mend-a-release.md)
 - [A move lost a release's image](a-move-lost-a-releases-image.md)

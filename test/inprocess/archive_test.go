@@ -3,6 +3,7 @@ package inprocess
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -145,4 +146,25 @@ func TestAPrimarysWrongClockGivesNoOtherMomentsState(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADiskThatStillTakesWritesKeepsLogForTheArchive(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, store := newArchivingCluster(t)
+		for _, m := range c.machines {
+			m.disk.SetCapacity(m.disk.Used() + 450<<20)
+		}
+		c.create(specWith("never", ""))
+		c.book(c.machines[0], "first")
+		time.Sleep(time.Minute)
+		store.refused.Store(new("/"))
+		c.book(c.machines[0], "second")
+		then, version := c.settledMoment(c.machines[0])
+		for i := range 200 { // The copy is checkpointed meanwhile.
+			time.Sleep(time.Second)
+			c.book(c.machines[0], fmt.Sprint(i))
+		}
+		store.refused.Store(nil)
+		c.expectRestorable(store, then, version)
+	})
 }

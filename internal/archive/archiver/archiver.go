@@ -254,6 +254,13 @@ func (a *Archiver) NeedsLog() bool {
 	return a.owes() || a.departure != nil || a.standIn != nil
 }
 
+// IsOn reports whether the service is archived.
+func (a *Archiver) IsOn() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.enabled()
+}
+
 // Status returns nil unless the member leads, and its service is archived.
 func (a *Archiver) Status() *status.Archive {
 	a.mu.Lock()

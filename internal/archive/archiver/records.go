@@ -127,6 +127,9 @@ func (s *shipment) shipTail(tail *shipment) (err error) {
 	if isOurs, err := tail.isInLog(); err != nil || !isOurs {
 		return err
 	}
+	if err := tail.finishBeginning(); err != nil {
+		return err
+	}
 	served, err := tail.servedSinceBase(s.declared.Number)
 	if err != nil {
 		return err
@@ -139,9 +142,6 @@ func (s *shipment) shipTail(tail *shipment) (err error) {
 	} else if hasLeft {
 		return s.timeline.PutResumed(s.ctx, s.First.Index)
 	}
-	if tail.beginning, err = tail.timeline.Beginning(s.ctx); err != nil {
-		return err
-	}
 	if err := tail.storeReleases(served); err != nil {
 		return err
 	}
@@ -152,6 +152,20 @@ func (s *shipment) shipTail(tail *shipment) (err error) {
 		return err
 	}
 	return s.timeline.PutJoined(s.ctx, s.First.Index)
+}
+
+// finishBeginning does for an earlier timeline what its leader may not have lived to do. Without a base of its own,
+// it can be restored only once it has been joined to the one before it.
+func (s *shipment) finishBeginning() (err error) {
+	if s.BaseRelease != 0 {
+		s.beginning, err = s.timeline.Beginning(s.ctx)
+		return err
+	}
+	s.isNew = s.Through == s.First.Index
+	if err := s.recordBeginning(task{}); err != nil {
+		return err
+	}
+	return s.closePrevious()
 }
 
 // isInLog reports whether the timeline is a part of this member's own history. It is not if all the disks have gone

@@ -402,6 +402,30 @@ func TestACrashDuringTheBaseAfterARestartLeavesNoGap(t *testing.T) {
 	r.expectWhole(true)
 }
 
+func TestLeadersThatCrashAsTheyBeginTheirTimelinesLeaveNoGap(t *testing.T) {
+	for _, refused := range []string{"_begin", "/releases/", "_joined"} {
+		r := newRig(t)
+		moments := r.shipped(r.lead())
+		for range 2 {
+			r.restart()
+			r.store.fault.Store(new(func(_ context.Context, name string) error {
+				if strings.HasSuffix(name, "_base") || strings.Contains(name, refused) {
+					return errFull
+				}
+				return nil
+			}))
+			a := r.member()
+			r.elect(a)
+			moments = append(moments, r.writes(2)...)
+			r.awaitRound(a)
+			r.crash(a)
+		}
+		r.restart()
+		r.expect(append(r.shipped(r.lead()), moments...)...)
+		r.expectWhole(true)
+	}
+}
+
 func TestACutThatFollowsTheTombstoneIsNotArchived(t *testing.T) {
 	r := newRig(t)
 	a := r.lead()

@@ -165,6 +165,13 @@ func (r *Budget) RetainBytes(freeBytes int64) int64 {
 	return min(r.LimitBytes(), max(0, freeBytes+r.LogBytes()-2*WriteReserveBytes)/4)
 }
 
+// ArchiveBytes is how much log to keep for the archive, which reads it every two seconds. That is some for as long as
+// the disk takes writes, even if none is worth keeping for members that are away.
+func (r *Budget) ArchiveBytes(freeBytes int64) int64 {
+	const mostBytes = 16 << 20
+	return min(r.LimitBytes(), mostBytes, max(0, freeBytes+r.LogBytes()-WriteReserveBytes)/4)
+}
+
 // ForWrite returns why a request should be refused, or nil.
 func (r *Budget) ForWrite(d Demand) error {
 	switch pinned := r.pinned.Load(); {

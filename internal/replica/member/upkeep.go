@@ -55,6 +55,9 @@ func (r *run) roomForWrite(l *Lead, req *exchange.Request) error {
 // logToKeep returns how much log the member keeps for those that are behind.
 func (r *run) logToKeep(freeBytes int64) int64 {
 	wanted := r.space.RetainBytes(freeBytes)
+	if r.archiver.IsOn() {
+		wanted = max(wanted, r.space.ArchiveBytes(freeBytes))
+	}
 	if r.keepsLittleLog && wanted > sleepingLogBytes && !r.archiver.NeedsLog() {
 		return sleepingLogBytes
 	}
