@@ -69,6 +69,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Stores that differ](stores.md) | What if a store lists out of order, keeps versions, or is slow to finish an upload? |
 | [Stand-ins](stand-ins.md) | Who archives the start or the end of a history, if its leader cannot? |
 | [The median clock](median-clock.md) | How does one wrong clock neither repeat a job nor misdate a write? |
+| [Data of version 1](data-of-version-1.md) | What can be mended of what the first releases did not record? |
 | [Proving a restore](proving-a-restore.md) | How does a restore know that it has every write of its time? |
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
 | [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |

@@ -21,13 +21,11 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Recoveries and the catalog
 
-- **A restored catalog ends a node that 5eba9b2 had moved to another's site:** `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion`. [Nothing says whether the catalog or the node's disk has gone back](bugs/a-restored-catalog-ended-a-node-that-had-changed-its-site.md).
 - **A host gets 503 at a node that lacks the catalog, if a peer passes it a stale record that claims the host too.** [Nothing orders the records of two names](sealed-catalog.md).
   It [asks its peers for later records](bugs/a-stale-record-held-up-a-host.md), so this lasts only while none has one: `TestAHostIsServedThoughAStaleRecordClaimsIt`.
 - **A mirror from before a recovery brings back the record of a service whose tombstone ee1446f wrote without its ancestors:** `TestAnOldRecordDoesNotOutrankATombstoneThatHasLostItsAncestors`.
   The name then gets 503 until it is deleted again. To let such a tombstone win [would stop a service that a restore has brought back](bugs/hearsay-outranked-a-tombstone.md).
-- A service that 5eba9b2 restored has no recorded sources, and [no upgrade supplies them](bugs/a-restored-service-forgot-its-source.md).
-  Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
+- At a service that 5eba9b2 restored, the forgotten keys of a source that still runs in the cluster can run again, since [they look like those that any service passes on](data-of-version-1.md#the-source): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`.
 
 ### Instances
 

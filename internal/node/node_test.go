@@ -246,6 +246,16 @@ func TestAServiceThatIsRestoredFromAnOldBackupInheritsKeysFromBeforeARecovery(t 
 }
 
 // That version recorded nothing of a restore in the catalog, so the source looks like any service that passes its keys on.
+func TestAServiceThatAnEarlierVersionRestoredInheritsTheKeysOfASourceThatIsGone(t *testing.T) {
+	t.Parallel()
+	record, _ := deployer(t)("restored", catalog.Sources{})
+	source := record.ID.Incarnation - 1
+	testkit.Must(catalog.NoteLostSources(record.ID).Apply(&record))
+	if _, restored := deployer(t)("restored", record.RestoredFrom); !restored.Inherits(source) {
+		t.Error("it would run a forgotten key again")
+	}
+}
+
 func TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys(t *testing.T) {
 	t.Parallel()
 	if testkit.KnownBug(t, "it would run a forgotten key again") {
@@ -253,7 +263,8 @@ func TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys(t *testing.T
 	}
 	deploy := deployer(t)
 	source, _ := deploy("shop", catalog.Sources{})
-	if _, restored := deploy("restored", catalog.Sources{}); !restored.Inherits(source.ID.Incarnation) {
+	lost := catalog.Sources{UnlistedBefore: source.ID.Incarnation + 1} // as its leader says after the upgrade
+	if _, restored := deploy("restored", lost); !restored.Inherits(source.ID.Incarnation) {
 		t.Error("it would run a forgotten key again")
 	}
 }

@@ -9,8 +9,7 @@ The running node exited with status 2, and said to start it at its former site, 
 
 **Fix.** A node's record counts its changes of site, and a node that registers goes by the record with the higher count.
 
-**Cost.** A new field in a node's record, which earlier versions ignore. A change that 5eba9b2 made, or whose record it rewrote, is not counted. A restore from before such a change still ends the node.
-That was seen on real processes, and `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion` shows it, as an expected failure.
+**Cost.** A new field in a node's record, which earlier versions ignore. A change that 5eba9b2 made, or whose record it rewrote, is not counted. A restore from before such a change still ended the node, until [records said that they count](../data-of-version-1.md#the-site).
 
 **The attempt.** A node that goes by its own cache when the counts are equal passes that test. It was not kept, since by reasoning a node whose disk has gone back to before such a change looks just the same,
 and would take its votes to its former site unchecked. To exit is the lesser harm.

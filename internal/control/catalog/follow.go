@@ -404,6 +404,7 @@ func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err er
 		}
 		*n = c.config.Self
 		n.Draining, n.Drains, n.Moves = marked.Draining, marked.Drains, marked.Moves
+		n.CountsMoves = marked.Name != "" // A new node has made no change that could be undone.
 		return nil
 	}
 	for {

@@ -54,9 +54,6 @@ func TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision(t *testing.T) {
 
 func TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "is told to go back to its former site") {
-		return
-	}
 	cluster := controltest.NewCluster(t, 1)
 	config := cluster.Config(node("a"))
 	visit(t, config)

@@ -52,6 +52,11 @@ func (r Release) IsForEveryInstance() bool {
 	return r.IsForced() || r.Reason == reasonRetry || strings.HasPrefix(r.Reason, reasonRestore)
 }
 
+// BeganAsBackup reports whether the first release is remembered, and was made by the restore of a backup.
+func (b History) BeganAsBackup() bool {
+	return len(b) > 0 && b[0].Number == 1 && b[0].Reason == reasonRestore
+}
+
 // SinceChange returns the release that brought the current code and secrets, and the changes of power since, oldest
 // first. Some may have been forgotten.
 func (b History) SinceChange() (since []Release) {
