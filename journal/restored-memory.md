@@ -27,10 +27,10 @@ Case 2 remains under a false `--trust-memory`, for members that left before `upg
 
 ## Not kept: distrust a node that loses most of its peers at once
 
-A restore breaks a node's sessions. So we built two designs that act when a node that does not trust its memory loses most of its sessions within 1.5 s. Both are in the history, under these subjects.
+A restore breaks a node's sessions. So we built two designs that act when a node that does not trust its memory loses most of its sessions within 1.5 s. Both are in the history.
 
-- **Rejoin as after a power cut:** "group: rejoin as after a power cut when most peers are lost at once".
-- **Keep the ID, and stay out of elections until all voters are within reach, for 30 s at most:** "group: only stay out of elections for a while after most peers are lost".
+- **Rejoin as after a power cut:** 0fed41b1, "group: rejoin as after a power cut when most peers are lost at once".
+- **Keep the ID, and stay out of elections until all voters are within reach, for 30 s at most:** 16135a1e, "group: only stay out of elections for a while after most peers are lost".
 
 | | Neither | Rejoin | Wait 30 s |
 |---|---|---|---|
