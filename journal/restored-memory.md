@@ -47,4 +47,4 @@ The first design cures case 1, but a pause or a partition beside a lost voter th
 No design can have both. If b was only paused and a is lost, b and c have the same memory, disks and messages as in case 1, and P47 says that they go on.
 So what is left of case 1 stays open: `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing` is an expected failure, and `TestAPartitionBesideALostVoterNeedsNoOperator` guards the other side.
 
-No real machine was restored. The random simulation restores disks and never memory, so it shows only that the new rules quarantine no sound disk. 3,363 seeds of 13 kinds passed with these rules and [those for clean stops](clean-stops.md).
+No real machine was restored. The random simulation restores disks and never memory, so it shows only that the new rules quarantine no sound disk. 3,363 seeds of 14 kinds passed with these rules and [those for clean stops](clean-stops.md).
