@@ -253,7 +253,7 @@ func (t *trial) mayBeDisposable() (names []string) {
 func newReport(declared spec.Spec) Report {
 	snapshots, live := declared.Readers != spec.ReadersNone, declared.Readers == spec.ReadersLive
 	return Report{Notes: []string{}, Findings: []Finding{
-		{Question: StateInside, Title: "Does it keep its data under `state`?", Required: true},
+		{Question: StateInside, Title: "Does it keep its data in replicated files?", Required: true},
 		{Question: WritesFirst, Title: "Does it write before it answers?", Required: true},
 		{Question: Recovers, Title: "Does it survive kill -9?", Required: true},
 		{Question: PureReads, Title: "Do its reads leave its files alone?", Required: true},

@@ -65,7 +65,7 @@ func (s Sample) run(a *app.App, n int) (*exchange.Answer, error) {
 
 // Run tries the app. An error means that the trial could not be held.
 func Run(ctx context.Context, cfg Config) (*Report, error) {
-	cfg.Samples = slices.Clone(cfg.Samples)
+	cfg.Spec, cfg.Samples = cfg.Spec.WithLayers(), slices.Clone(cfg.Samples)
 	for i, s := range cfg.Samples {
 		if s.isCommand() {
 			cfg.Samples[i].Request = "`" + strings.Join(s.command(), " ") + "`"

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
@@ -28,7 +29,7 @@ const whoCanVouch = "Samples can refute `readers: live`, but never prove it: the
 // readLive brings the live reader up to date and asks it the reads. It returns
 // no answers once the app has been found unfit for one.
 func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
-	if len(t.cfg.Spec.Scratch) > 0 {
+	if t.launcher.Spec.ReaderKind() == spec.ReadersSnapshot {
 		t.find(LiveReaders, Failed, "The spec has `scratch`. What a live reader kept there would be a cache that no write reaches, so snapshots stand in.")
 	}
 	if t.failed(LiveReaders) {

@@ -3,6 +3,7 @@ package appcheck
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -31,7 +32,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 	}
 	defer now.Close()
 	return t.withSuccessor(ctx, now, asReader, func(next *successor) error {
-		if t.changed, err = next.mount.Tamperings(); err != nil {
+		if t.changed, err = next.changesAtStart(now); err != nil {
 			return err
 		}
 		atStart := t.changed
@@ -50,6 +51,10 @@ func (t *trial) tryReads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		inLayers, err := listLayers(next.view)
+		if err != nil {
+			return err
+		}
 		hasReads := slices.ContainsFunc(t.reads, func(s Sample) bool { return !s.health })
 		t.readsArePure = hasReads && t.unasked == nil && !t.hasSpentRead
 		if t.unasked != nil {
@@ -61,7 +66,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := t.findFileCache(next, outside); err != nil {
+		if err := errors.Join(t.findFileCache(next, outside), t.noteLitter(next, inLayers)); err != nil {
 			return err
 		}
 		if len(t.reads) == 0 {
@@ -137,7 +142,7 @@ func (t *trial) reportUnserved() {
 	}
 }
 
-// findFileCache looks for what the reads have left outside `state`, given what was there before them.
+// findFileCache looks for what the reads have left in a root that has no layer, given what was there before them.
 func (t *trial) findFileCache(next *successor, before map[string]container.Stamp) error {
 	left, err := next.Written(layers.NamedLikeLog)
 	maps.DeleteFunc(left, func(path string, stamp container.Stamp) bool { return stamp == before[path] })
@@ -160,16 +165,13 @@ func remedy(s spec.Spec, change *capture.Tampering) string {
 			break
 		}
 	}
-	switch {
-	case change.Stored():
-		return "A reader may do that only to a file that holds no data, such as a lock file."
-	case sidecar != "":
-		return fmt.Sprintf("That file belongs to the sidecar %s, which cannot have `scratch`.", sidecar)
-	case dir == ".":
-		return "If that file is a log or a cache, have the app write it outside `state`, or in a directory of its own that `scratch` lists."
-	default:
-		return fmt.Sprintf("If the directory %q holds only logs or caches, list it under `scratch`.", dir)
+	if file, inLayer := layers.Locate(change.Path); inLayer {
+		dir, sidecar = path.Dir(file.Path), file.Container
 	}
+	if change.Stored() {
+		return "A reader may do that only to a file that holds no data, such as a lock file."
+	}
+	return suggestScratch(sidecar, dir)
 }
 
 // changeDuring returns a change to the files while f ran, if there was one that a reader must not make.

@@ -65,7 +65,7 @@ func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() (
 	defer answered.Close()
 	again := t.readAll(t.primary)
 	err = t.withSuccessor(ctx, at, afterAnswer, func(next *successor) error {
-		recovered, err := next.recovered()
+		recovered, err := next.recovered(at)
 		if err != nil {
 			return err
 		}

@@ -19,8 +19,8 @@ func (t *trial) excuse(i int, write Sample, s sighting) bool {
 	switch {
 	case t.treatedAsStranger(read, s):
 		t.find(SnapshotReaders, Failed, seen+"That is how the app treats a cookie or token that it does not know. It keeps its sessions "+
-			"outside `state`, such as in memory or in /tmp, so readers would log its users out.")
-		t.find(StateInside, Warned, fmt.Sprintf("Sessions are kept outside `state`, so a failover, a move or sleep logs users out. "+
+			"outside its replicated files, as in memory, so readers would log its users out.")
+		t.find(StateInside, Warned, fmt.Sprintf("Its sessions are not replicated, so a failover, a move or sleep logs users out. "+
 			"What %s shows to a user could not be tested.", read.Request))
 	// The write did reach the files, since a process that starts on the earlier ones answers otherwise.
 	case s.recovered && s.noise.differ(s.fresh, s.others[0]) != nil:

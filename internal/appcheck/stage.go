@@ -74,8 +74,7 @@ func (s *stage) openRuntime(context.Context) error {
 	}
 	s.closers = append(s.closers, runtime.Close)
 	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec.WithNamesAtEth0(), Spool: spool}
-	// Beside a `state`, the root is thrown away, which shows whether a new image would find all of the data.
-	s.launcher.Spec.Readers, s.launcher.Spec.Layered = spec.ReadersLive, !s.cfg.Spec.HasState()
+	s.launcher.Spec.Readers = spec.ReadersLive
 	s.launcher.HeldFor = s.stepper.heldFor
 	s.launcher.Secrets = map[string]string{}
 	maps.Copy(s.launcher.Secrets, s.cfg.Secrets)
@@ -258,8 +257,8 @@ func (s *successor) stop() error {
 }
 
 // recovered reports whether the successor has changed any file that is not disposable.
-func (s *successor) recovered() (bool, error) {
-	changes, err := s.mount.Tamperings()
+func (s *successor) recovered(at *volume.View) (bool, error) {
+	changes, err := s.changesAtStart(at)
 	return len(changes) > 0, err
 }
 

@@ -2,6 +2,7 @@ package appcheck_test
 
 import (
 	"cmp"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -63,7 +64,7 @@ func tryConfigured(
 	s.Name, s.Port, s.State, s.Health, s.Readers = "test", 8080, spec.Paths{"/data"}, health, spec.ReadersLive
 	s.Reads = []spec.Read{{Match: "GET /", Consistency: s.Consistency}}
 	cfg := appcheck.Config{
-		Spec: s, Image: &image.Image{Root: root, Entrypoint: []string{"/app", argument}, Env: env},
+		Spec: s, Image: &image.Image{Digest: "sha256:0", Root: root, Entrypoint: []string{"/app", argument}, Env: env},
 		Samples: samples, Dir: t.TempDir(),
 	}
 	change(&cfg)
@@ -94,11 +95,15 @@ func (want findings) checkOutcomes(t *testing.T, report *appcheck.Report) {
 func (want findings) check(t *testing.T, report *appcheck.Report) {
 	t.Helper()
 	want.checkOutcomes(t, report)
+	blocking := maps.Clone(want)
+	if strings.HasPrefix(want[inside], "warning: /") { // A file outside `state` is no reason against readers.
+		delete(blocking, inside)
+	}
 	readers := spec.ReadersNone
-	if len(want) == 0 || len(want) == 1 && want[live] != "" {
+	if len(blocking) == 0 || len(blocking) == 1 && want[live] != "" {
 		readers = spec.ReadersSnapshot
 	}
-	if report.Readers != readers || report.LiveMayStay != (len(want) == 0) {
+	if report.Readers != readers || report.LiveMayStay != (len(blocking) == 0) {
 		t.Errorf("it recommends `readers: %s`, want %s; live may stay: %v", report.Readers, readers, report.LiveMayStay)
 	}
 }
@@ -115,13 +120,14 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 	samples := []appcheck.Sample{{Request: "POST /notes", Body: "note {n}"}, {Request: "GET /notes"}}
 	for flaw, want := range map[string]findings{
 		"none":                 {},
+		"writes-settings":      {},
 		"noisy":                {},
 		"shows-uptime":         {},
 		"counts-starts":        {snapshot: "failed: As it started", live: "failed: could not stay up"},
 		"logs-reads":           {pure: `failed: directory "logs"`, snapshot: "failed: could not answer it", live: "failed: could not stay up"},
-		"outside":              {inside: "failed: /notes", first: "untested", recovers: "untested", snapshot: "untested", live: "untested"},
+		"outside":              {inside: "warning: /notes. That is replicated", live: "warning: no faster"},
 		"memory":               {inside: "failed: only in memory", first: "untested", recovers: "untested", snapshot: "untested", live: "untested"},
-		"side-file":            {inside: "failed: /uploads"},
+		"side-file":            {inside: "warning: /uploads. That is replicated"},
 		"late":                 {first: "failed: caught up later", recovers: "untested", snapshot: "untested", live: "untested"},
 		"late-until-read":      {first: "failed: caught up later", recovers: "any", snapshot: "untested", live: "any"},
 		"lock-file":            {recovers: "failed: file exists", inside: "untested", first: "untested", pure: "untested", snapshot: "untested", live: "untested"},
@@ -176,11 +182,12 @@ func TestSessionsOutsideTheStateRuleOutReaders(t *testing.T) {
 		inside: "untested: logs users out", first: "untested", recovers: "untested",
 		snapshot: "failed: sessions outside", live: "failed",
 	}
+	inLayer := findings{live: "warning: no faster"}
 	for by, headers := range map[string]map[string]string{"cookie": nil, "token": {"Authorization": "Bearer {token}"}} {
 		samples := []appcheck.Sample{
 			{Request: "POST /login?by=" + by}, {Request: "POST /notes", Headers: headers, Body: "{n}"}, {Request: "GET /notes", Headers: headers},
 		}
-		for place, want := range map[string]findings{"memory": lost, "tmp": lost, "data": {}} {
+		for place, want := range map[string]findings{"memory": lost, "tmp": inLayer, "data": {}} {
 			t.Run(by+" in "+place, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, "sessions-in-"+place, "", samples))) })
 		}
 	}
@@ -278,7 +285,7 @@ func TestASpecAloneProvesLittleButCanRefute(t *testing.T) {
 		{images.Quaystall, "serve", "/healthz", "untested", "untested"},
 		{images.Hostile, "cached", "/healthz", "untested", "failed: no answer changed"},
 		{images.Hostile, "bolt", "/healthz", "untested", "failed: keeps a write lock"},
-		{notesApp, "wrong-directory", "", "failed: /notes.db", "any"},
+		{notesApp, "wrong-directory", "", "untested: /notes.db", "any"},
 	} {
 		want := findings{appcheck.StateInside: test.inside, appcheck.WritesFirst: "untested", appcheck.Recovers: "untested", snapshot: "untested", appcheck.LiveReaders: test.live}
 		if test.app.Name != images.Quaystall.Name { // which alone has a front page

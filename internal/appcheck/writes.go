@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -33,6 +34,15 @@ func harmless(path string) bool { return layers.Litter{BesideState: true}.MaySta
 
 // tryWrites follows each write from its answer to the files, and on to a reader.
 func (t *trial) tryWrites(ctx context.Context) error {
+	started, err := t.cut(ctx, true)
+	if err != nil {
+		return err
+	}
+	defer started.Close()
+	inLayers, err := listLayers(started)
+	if err != nil {
+		return err
+	}
 	changedOnce, err := t.sendOnce(ctx)
 	if err != nil {
 		return err
@@ -69,10 +79,10 @@ func (t *trial) tryWrites(ctx context.Context) error {
 			}
 		}
 	}
-	return t.concludeWrites(ctx, outside)
+	return t.concludeWrites(ctx, outside, inLayers)
 }
 
-// sendOnce sends the samples that have `once`, and returns the files outside the state that they changed.
+// sendOnce sends the samples that have `once`, and returns the files that they changed in roots that have no layer.
 func (t *trial) sendOnce(ctx context.Context) (map[string]container.Stamp, error) {
 	before, err := t.primary.Written(harmless)
 	if err != nil {
@@ -192,27 +202,29 @@ func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 		if again[read].lost() == nil {
 			t.find(WritesFirst, Failed, seen+". The files caught up later, so a failover would lose writes that were answered. "+
 				"Have the app write, with or without fsync, before it answers.")
-			t.find(StateInside, Passed, "The data reached `state` in the end.")
+			t.find(StateInside, Passed, "The data reached its files in the end.")
 			return nil
 		}
 	}
-	where := "only in memory or under `scratch`"
+	where := "only in memory, in /run or under `scratch`"
 	if len(t.cfg.Spec.Disposable) > 0 {
-		where = "only in memory, under `scratch` or in a file that is listed under `disposable`"
+		where = "only in memory, in /run, under `scratch` or in a file that is listed under `disposable`"
 	}
 	if files, err := t.primary.Written(func(string) bool { return false }); err != nil {
 		return err
 	} else if len(files) > 0 {
 		where += ", or in " + listPaths(slices.Collect(maps.Keys(files)))
 	}
-	t.find(StateInside, Failed, fmt.Sprintf("%s, and they still differed %v later. The data may be %s. A failover keeps only what is under %s.",
-		seen, latePatience, where, t.cfg.Spec.Replicated()))
-	t.find(WritesFirst, Untested, "This needs an app whose data reaches `state`.")
+	t.find(StateInside, Failed, fmt.Sprintf("%s, and they still differed %v later. The data may be %s, so a failover would lose it.",
+		seen, latePatience, where))
+	t.find(WritesFirst, Untested, "This needs an app whose data reaches replicated files.")
 	return nil
 }
 
 // concludeWrites also looks for data that no sample read shows.
-func (t *trial) concludeWrites(ctx context.Context, outsideAtStart map[string]container.Stamp) error {
+func (t *trial) concludeWrites(
+	ctx context.Context, outsideAtStart map[string]container.Stamp, inLayersAtStart layerFiles,
+) error {
 	state, err := t.cut(ctx, true)
 	if err != nil {
 		return err
@@ -222,16 +234,16 @@ func (t *trial) concludeWrites(ctx context.Context, outsideAtStart map[string]co
 	if err != nil {
 		return err
 	}
-	inside, err := listFiles(state)
-	if err != nil {
+	if err := t.concludeLayers(state, inLayersAtStart); err != nil {
 		return err
 	}
 	all := slices.Collect(maps.Keys(outside))
 	changed := slices.DeleteFunc(slices.Clone(all), func(path string) bool { return outside[path] == outsideAtStart[path] })
 	switch dir := t.cfg.Spec.Replicated(); {
 	case len(changed) > 0:
-		t.find(StateInside, Failed, fmt.Sprintf("The sample requests changed %s. A failover keeps only what is under %s.", listPaths(changed), dir))
-	case len(all) > 0 && len(inside) == 0:
+		t.find(StateInside, Failed, fmt.Sprintf("The sample requests changed %s. With `scratch: /`, a failover keeps only "+
+			"what is under %s.", listPaths(changed), dir))
+	case len(all) > 0 && !layout.HasData(state):
 		t.find(StateInside, Failed, fmt.Sprintf("The app wrote %s, and nothing under %s. Is `state` the right directory?", listPaths(all), dir))
 	case len(all) > 0:
 		t.find(StateInside, Warned, fmt.Sprintf("At start-up the app wrote %s, which every new container must make again.", listPaths(all)))

@@ -36,7 +36,7 @@ func newCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Try an image on this machine: is it safe to replicate, and for which readers?",
-		Long: "Run the app that a spec declares against sample requests, and say whether it keeps its data under `state`,\n" +
+		Long: "Run the app that a spec declares against sample requests, and say whether it keeps its data in files,\n" +
 			"writes before it answers, survives kill -9, changes files on reads, and which kind of reader it can have.\n" +
 			"It needs root, but no cluster. It exits 1 if anything that the spec relies on fails or is untested.\n" +
 			"It recommends snapshot readers, static routes and keep_alive, and --write puts those in the spec.\n" +

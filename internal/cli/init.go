@@ -25,8 +25,7 @@ import (
 const starterText = `# Written by "driftwell init". "driftwell check" tries it on this machine.
 name: %s
 image: %s
-%sstate: %s # the directory that is replicated, or a list of them
-%s
+%s%s%s
 %s# outbound: true # without this the app can send no mail, and call no API
 # sleep: never # for an app with timers of its own; an idle one is stopped after 5m
 # stop_grace: 10s # how long the app may take to save and exit
@@ -52,6 +51,7 @@ type starter struct {
 	name, image string
 	key         string
 	state       spec.Paths
+	scratch     []string
 	port        int
 	// rawPorts are for other protocols than HTTP, and sparePorts may be.
 	rawPorts, sparePorts []int
@@ -65,7 +65,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init IMAGE [-- COMMAND...] | init --compose FILE",
 		Short: "Write a spec for an image, or from a Compose file",
 		Long: "Write a spec for an image: a `docker save` archive, an OCI layout or a registry reference.\n" +
-			"The port, the state directory and the command are the image's own, if it declares one of each.\n\n" +
+			"The port, the state directories and the command are the image's own, if it declares them.\n\n" +
 			"With --compose, the file's web service becomes the app and the others its sidecars. What cannot\n" +
 			"be carried over is listed, here and at the top of the spec.",
 		Example: "  driftwell init ./shop.tar\n  driftwell init ./pocketbase.tar --port 8090 --state /data -- /pocketbase serve --dir /data\n" +
@@ -87,7 +87,7 @@ func newInitCommand() *cobra.Command {
 	cmd.Flags().IntVar(&d.port, "port", 0, "the `port` on which the app speaks HTTP")
 	cmd.Flags().IntSliceVar(&d.rawPorts, "tcp-port", nil, "a `port` on which it speaks another protocol; may be repeated")
 	cmd.Flags().StringArrayVar((*[]string)(&d.state), "state", nil,
-		"a `directory` in which the app keeps its data; may be repeated")
+		"a `directory` whose data must outlive a new image; may be repeated")
 	cmd.Flags().StringVar(&d.key, "instances", "",
 		"give each key an instance; `where` it is: host, \"header NAME\" or \"path /PREFIX/{key}/\"")
 	output := cmd.Flags().StringP("output", "o", "driftwell.yaml", "the `file` to create, or - for stdout")
@@ -147,6 +147,12 @@ func (d starter) draft(cmd *cobra.Command, args []string, output string) (string
 	if err := d.complete(declared); err != nil {
 		return "", usageError{err}
 	}
+	d.scratch = spec.UsualScratch(slices.Concat(d.state, declared.Volumes),
+		slices.Concat(d.command, declared.Command, declared.Env))
+	// A cache that is scratch rules out live readers, so it is listed only where it could be of use.
+	d.scratch = slices.DeleteFunc(d.scratch, func(dir string) bool {
+		return dir == spec.CacheDir && image.Lacks(cmd.Context(), args[0], dir)
+	})
 	text := d.text(declared)
 	if _, err := spec.Parse(output, []byte(text)); err != nil {
 		return "", err
@@ -154,25 +160,34 @@ func (d starter) draft(cmd *cobra.Command, args []string, output string) (string
 	for _, volume := range declared.Volumes {
 		holdsIt := func(dir string) bool { return strings.HasPrefix(path.Clean(volume)+"/", path.Clean(dir)+"/") }
 		if !slices.ContainsFunc(d.state, holdsIt) {
-			note(cmd, "The image's volume %s is outside %s, so what the app writes there will not be kept.",
+			note(cmd, "The image's volume %s is outside %s, so a new image will not find what the app writes there.",
 				printable(volume), printable(d.state.String()))
 		}
 	}
 	return text, nil
 }
 
-// complete guesses nothing: a wrong directory would look fine until its data was lost.
+// complete takes the image's volumes for the state, as Docker does.
 func (d *starter) complete(declared image.Declared) error {
-	var noState, noCommand error
 	if len(d.state) == 0 {
-		d.state = make(spec.Paths, 1)
-		noState = theOnly(&d.state[0], declared.Volumes, "volume",
-			"give --state for each directory that holds the app's data")
+		d.state = outermost(declared.Volumes)
 	}
+	var noCommand error
 	if len(d.command)+len(declared.Command) == 0 {
 		noCommand = errors.New("the image has no command: give one after --")
 	}
-	return errors.Join(d.choosePorts(declared.Ports), noState, noCommand)
+	return errors.Join(d.choosePorts(declared.Ports), noCommand)
+}
+
+// outermost leaves out each directory that lies in another.
+func outermost(dirs []string) (outer []string) {
+	for _, dir := range dirs {
+		dir = path.Clean(dir)
+		if !slices.ContainsFunc(outer, func(other string) bool { return spec.IsWithin(dir, other) }) {
+			outer = append(slices.DeleteFunc(outer, func(other string) bool { return spec.IsWithin(other, dir) }), dir)
+		}
+	}
+	return outer
 }
 
 func theOnly[T comparable](into *T, declared []T, what, advice string) error {
@@ -199,7 +214,14 @@ func (d starter) text(declared image.Declared) string {
 		ports = fmt.Sprintf("port: %d\n%s", d.port, ports)
 		requests = readsText + "\n# health: /healthz # a path that succeeds once the app is ready\n"
 	}
-	return fmt.Sprintf(starterText, yamlText(d.name), yamlText(d.image), ports, yamlPaths(d.state), command, requests)
+	files := "# state: /data # every file is replicated, but only those in this directory outlive a new image\n"
+	if len(d.state) > 0 {
+		files = "state: " + yamlPaths(d.state) + " # every file is replicated, but only these outlive a new image\n"
+	}
+	if len(d.scratch) > 0 {
+		files += "scratch: " + yamlList(d.scratch) + " # not replicated, so a read that writes there waits for no commit\n"
+	}
+	return fmt.Sprintf(starterText, yamlText(d.name), yamlText(d.image), ports, files, command, requests)
 }
 
 // yamlText writes any text on one line, and quotes it only if need be.

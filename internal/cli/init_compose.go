@@ -94,6 +94,9 @@ func composeText(d compose.Draft, name, dir, secretsFile string) string {
 		if len(c.State) > 0 {
 			line("%sstate: %s", indent, yamlPaths(c.State))
 		}
+		if scratch := d.Scratch[c.Name]; len(scratch) > 0 {
+			line("%sscratch: %s", indent, yamlList(scratch))
+		}
 		if len(c.Command) > 0 {
 			line("%scommand: %s", indent, yamlList(c.Command))
 		}
@@ -121,9 +124,6 @@ func composeText(d compose.Draft, name, dir, secretsFile string) string {
 	}
 	container("", d.App)
 	text.WriteString(portsText(d.RawPorts, d.SparePorts))
-	if len(d.Scratch) > 0 {
-		line("scratch: %s", yamlList(d.Scratch))
-	}
 	if d.Health != "" {
 		line("health: %s", yamlText(d.Health))
 	}

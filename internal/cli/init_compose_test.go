@@ -76,10 +76,10 @@ func TestInitFromComposeFindsImagesBesideTheFile(t *testing.T) {
 	}
 }
 
-func TestInitFromComposeNeedsSomethingToReplicate(t *testing.T) {
+func TestInitFromComposeNeedsNoState(t *testing.T) {
 	sh := newShell(t)
 	sh.write("shop/compose.yaml", "services: {web: {build: ., ports: ['80:80']}}")
-	sh.run("init --compose $DIR/shop/compose.yaml -o -", exitUsage, "say with --state")
+	sh.run("init --compose $DIR/shop/compose.yaml -o -", exitOK, "No service has a volume")
 	sh.run("init --compose $DIR/shop/compose.yaml -o - --state /data", exitOK, "build is not carried over")
 }
 
@@ -89,9 +89,29 @@ func TestInitFromComposeKeepsATmpfsOutOfTheState(t *testing.T) {
   web: {build: ., ports: ['80:80'], volumes: [/data, /data/run/kept], tmpfs: [/tmp, '/data/pids:size=1m', /data/pids/old, /data/run]}
   db: {build: ., hostname: store.local, volumes: [/db, {type: tmpfs, target: /db/locks}]}`)
 	sh.run("init --compose $DIR/compose.yaml -o $DIR/driftwell.yaml", exitOK,
-		"tmpfs at /data/run is not carried over", "tmpfs at /db/locks is not carried over", "no longer store.local")
-	if file := testkit.Must(readSpec(filepath.Join(sh.dir, "driftwell.yaml"))); !slices.Equal(file.Scratch, []string{"app/data/pids"}) {
-		t.Errorf("scratch is %q, from:\n%s", file.Scratch, file.text)
+		"tmpfs at /data/run is not carried over", "no longer store.local")
+	file := testkit.Must(readSpec(filepath.Join(sh.dir, "driftwell.yaml")))
+	const want = "[sidecars/db/db/locks app/data/pids] [/tmp /var/log /var/cache] [/var/log /var/cache]"
+	if got := fmt.Sprint(file.Scratch, file.RootScratch, file.Sidecars[0].RootScratch); got != want {
+		t.Errorf("scratch is %s, from:\n%s", got, file.text)
+	}
+}
+
+func TestInitFromComposeMakesNoScratchOfWhatMayHoldData(t *testing.T) {
+	sh := newShell(t)
+	for job, want := range map[string]string{
+		"environment: {KAFKA_LOG_DIRS: /var/log/kafka}": "[/var/cache]",
+		"entrypoint: /db --dir=/var/cache/db":           "[/var/log]",
+		"entrypoint: /db --log /var/log/db.log":         "[/var/log /var/cache]",
+		"volumes: [/var/cache/bind]":                    "[/var/log]",
+		"volumes: [/var]":                               "[]",
+		"tmpfs: [/var/log, /run, /dev/shm]":             "[/var/log /var/cache]",
+	} {
+		besideShop(sh, job)
+		text := sh.run("init --compose $DIR/compose.yaml --name shop -o -", exitOK)
+		if got := testkit.Must(spec.Parse("", []byte(text))); fmt.Sprint(got.Sidecars[0].RootScratch) != want {
+			t.Errorf("%s gave:\n%s", job, text)
+		}
 	}
 }
 

@@ -1,16 +1,21 @@
 package cli
 
 import (
+	"archive/tar"
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/static"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"github.com/google/go-containerregistry/pkg/v1/types"
 
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -52,11 +57,34 @@ func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
 func TestInitAsksForWhatTheImageDoesNotSettle(t *testing.T) {
 	sh := newShell(t)
 	sh.writeImage("shop.tar", nil, nil, []string{"/data", "/data-logs"})
-	sh.run("init $DIR/shop.tar -o -", exitUsage, "no TCP port", "the volumes [/data /data-logs]", "no command")
+	sh.run("init $DIR/shop.tar -o -", exitUsage, "no TCP port", "no command")
 	sh.run("init $DIR/shop.tar -o - --port 80 --state data -- /shop", exitUsage, "not an absolute path")
 	text := sh.run("init $DIR/shop.tar -o - --port 80 --state /data -- /shop --listen :80", exitOK, "/data-logs is outside /data")
 	if got, err := spec.Parse("", []byte(text)); err != nil || !slices.Equal(got.Command, []string{"/shop", "--listen", ":80"}) {
 		t.Errorf("the spec is:\n%s\n%v", text, err)
+	}
+}
+
+func TestInitNeedsNoStateAndKeepsLogsLocal(t *testing.T) {
+	sh := newShell(t)
+	for volumes, want := range map[string]string{
+		"":                  "[] [/var/log]",
+		"/a /a/b /a-b":      "[/a, /a-b] [/var/log]",
+		"/var/log/journals": "/var/log/journals []",
+	} {
+		sh.writeImage("shop.tar", []string{"/shop"}, []string{"80/tcp"}, strings.Fields(volumes))
+		text := sh.run("init $DIR/shop.tar -o -", exitOK)
+		if got := testkit.Must(spec.Parse("", []byte(text))); fmt.Sprint(got.State, got.RootScratch) != want {
+			t.Errorf("the volumes %q gave:\n%s", volumes, text)
+		}
+	}
+	var files bytes.Buffer
+	testkit.Check(t, tar.NewWriter(&files).AddFS(fstest.MapFS{"var/cache/apt/list": {}}))
+	layer := static.NewLayer(files.Bytes(), types.DockerUncompressedLayer)
+	built := testkit.Must(mutate.AppendLayers(empty.Image, layer))
+	testkit.Check(t, tarball.WriteToFile(sh.path("debian.tar"), name.MustParseReference("shop"), built))
+	if text := sh.run("init $DIR/debian.tar -o - --port 80 -- /shop", exitOK); !strings.Contains(text, "/var/cache]") {
+		t.Errorf("an image with a cache gave:\n%s", text)
 	}
 }
 

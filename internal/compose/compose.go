@@ -8,7 +8,6 @@ package compose
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -32,7 +31,7 @@ type Options struct {
 	Port int
 	// Overrides are more files to merge into the first. Without any, those that Docker Compose would find are.
 	Overrides []string
-	// State holds more directories of the app's to replicate.
+	// State holds more directories of the app's that are to outlive its image.
 	State []string
 	// Images replaces the images of some services, by their names.
 	Images map[string]string
@@ -48,11 +47,12 @@ type Draft struct {
 	Project      string
 	App          Container
 	Sidecars     []Container
-	Scratch      []string
 	Health       string
 	StopGrace    time.Duration
 	StartTimeout time.Duration
 	Outbound     bool
+	// Scratch has absolute paths, by the names of their containers.
+	Scratch map[string][]string
 	// Sleepless says that a container has work of its own, which sleep would stop.
 	Sleepless bool
 	// OtherPorts are published, and may speak HTTP. Only the tenant knows which requests should go there.
@@ -126,6 +126,7 @@ func Convert(ctx context.Context, file string, options Options) (Draft, error) {
 		return Draft{}, err
 	}
 	c := &conversion{Draft: Draft{Project: project.Name, Notes: warnings}, options: options, project: project}
+	c.Scratch = map[string][]string{}
 	c.lines, c.resolved = findLines(project.ComposeFiles), map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(project.Jobs)) {
 		c.Notes = append(c.Notes, name+": This job is left out. Put it under `schedule`, or run it with `driftwell exec`.")
@@ -168,8 +169,8 @@ func (c *conversion) convertServices() error {
 	}
 	c.divideState(sidecars)
 	if !slices.ContainsFunc(c.services, func(s *service) bool { return len(s.converted.State) > 0 }) {
-		return errors.New("no service has a volume, so there is nothing to replicate: " +
-			"say with --state which directory holds the app's data")
+		c.Notes = append(c.Notes, "No service has a volume. Every file is replicated, but to deploy a new image you "+
+			"must list the directories with data under `state`.")
 	}
 	c.extractSecrets()
 	c.App = c.web.converted

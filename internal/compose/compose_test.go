@@ -63,7 +63,7 @@ func summary(d compose.Draft) string {
 		}
 	}
 	for _, s := range append(d.Sidecars, d.App) {
-		text += fmt.Sprintf("\n%s makes %v", s.Name, s.MadeDirs)
+		text += fmt.Sprintf("\n%s makes %v, has scratch %v", s.Name, s.MadeDirs, d.Scratch[s.Name])
 	}
 	return text + "\n" + strings.Join(d.Notes, "\n")
 }
@@ -184,9 +184,11 @@ func TestEveryMountHasItsDirectory(t *testing.T) {
 		"a volume in another": {
 			services: web + "volumes: ['data:/data', 'uploads:/data/uploads']}", want: " makes [/data/uploads]",
 		},
-		"a tmpfs": {services: web + "volumes: [/data], tmpfs: [/cache, /tmp, /data/run]}", want: " makes [/cache]"},
+		"a tmpfs": {
+			services: web + "volumes: [/data], tmpfs: [/cache, /tmp, /data/run]}", want: "scratch [/cache /data/run /tmp ",
+		},
 		"a sidecar's": {
-			services: shop + "db: {image: postgres, volumes: [/db], tmpfs: [/db/run]}", want: "db makes [/db/run]",
+			services: shop + "db: {image: postgres, volumes: [/db], tmpfs: [/db/run]}", want: "db makes [], has scratch [/db/run ",
 		},
 		"in a read-only share": {
 			services: shop + "db: {image: postgres, volumes: ['data:/web:ro', /web/own]}", want: "db makes [/web/own]",

@@ -11,6 +11,9 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
+// neverReplicated are local in every container.
+var neverReplicated = []string{"/run", "/var/run", "/dev/shm"}
+
 // divideState makes each directory that Docker would have kept the state of one container, and a share of any others.
 func (c *conversion) divideState(order []*service) {
 	// A directory begins as its owner's image has it. Docker fills it from the first container that mounts it, such as
@@ -95,30 +98,48 @@ func (s *service) tmpfs() (dirs []string) {
 	return slices.Compact(dirs)
 }
 
-// keepLocal makes scratch of each tmpfs that lies in one of the kept directories. It may hold a pid file, beside which the app will not start.
+// keepLocal makes scratch of each tmpfs. It may hold a pid file, beside which the app will not start.
 func (c *conversion) keepLocal(s *service, kept []string) {
+	scratch := c.Scratch[s.converted.Name]
 	for _, dir := range s.tmpfs() {
-		inOwn := s == c.web && slices.ContainsFunc(s.converted.State, func(own string) bool { return within(dir, own) })
+		inAny := func(dirs []string) bool {
+			return slices.ContainsFunc(dirs, func(outer string) bool { return within(dir, outer) })
+		}
+		holdsKept := slices.ContainsFunc(kept, func(inner string) bool { return within(inner, dir) })
 		switch {
-		case !slices.ContainsFunc(kept, func(outer string) bool { return within(dir, outer) }):
-		case !inOwn || slices.ContainsFunc(kept, func(inner string) bool { return within(inner, dir) }):
-			c.notef(s, "The tmpfs at %s is not carried over, so its files are replicated and outlast a restart. Have the command empty it, or keep them outside `state`.", dir)
-		case !slices.ContainsFunc(c.Scratch, func(outer string) bool { return within(dir, outer) }):
-			c.Scratch = append(c.Scratch, dir)
+		case inAny(scratch), !inAny(kept) && (inAny(neverReplicated) || belongsToKernel(dir)):
+		case inAny(kept) && (holdsKept || !inAny(s.converted.State)):
+			c.notef(s, "The tmpfs at %s is not carried over, so its files are replicated and outlast a restart. "+
+				"Have the command empty it.", dir)
+		case inAny(kept):
+			scratch = append(scratch, dir)
 			c.notef(s, "The tmpfs at %s has become `scratch`, which also starts empty and stays local, but is on a disk.", dir)
+		default:
+			scratch = append(scratch, dir)
+			c.notef(s, "The tmpfs at %s has become `scratch`, which is on a disk and loses its options. "+
+				"If the image has that directory, it starts with the image's files, owner and mode.", dir)
 		}
 	}
+	mounts, settings := slices.Concat(kept, scratch), []string{s.settingsText()}
+	for _, file := range s.converted.Files {
+		mounts = append(mounts, file.Path)
+	}
+	if s.declared != nil {
+		settings = slices.Concat(settings, s.declared.Command, s.declared.Env)
+	}
+	c.Scratch[s.converted.Name] = append(scratch, spec.UsualScratch(mounts, settings)...)
 }
 
 // listMountPoints has the spec make each directory that Docker makes for a mount, unless a mount of its own does.
 func (c *conversion) listMountPoints(s *service, kept []string) {
+	scratch := c.Scratch[s.converted.Name]
 	for _, dir := range slices.Concat(kept, s.tmpfs()) {
-		isMount := slices.Contains(s.converted.Mounted(), dir) || s == c.web && slices.Contains(c.Scratch, dir)
+		isMount := slices.Contains(s.converted.Mounted(), dir) || slices.Contains(scratch, dir)
 		inReadOnly := slices.ContainsFunc(s.converted.Shares, func(share spec.Share) bool {
 			return share.ReadOnly && within(path.Dir(dir), share.Path)
 		})
 		covers := func(outer string) bool { return within(path.Dir(dir), outer) }
-		isCovered := s == c.web && slices.ContainsFunc(c.Scratch, covers) ||
+		isCovered := !slices.Contains(kept, dir) && slices.ContainsFunc(scratch, covers) ||
 			slices.ContainsFunc(s.converted.Files, func(file spec.File) bool { return covers(file.Path) })
 		switch {
 		case isMount && !inReadOnly, dir == "/tmp", slices.Contains(everyContainerHas, dir):
@@ -126,11 +147,6 @@ func (c *conversion) listMountPoints(s *service, kept []string) {
 			c.notef(s, "No directory is made for the mount at %s. If it is missing, have the command make it.", dir)
 		case !slices.Contains(s.converted.MadeDirs, dir):
 			s.converted.MadeDirs = append(s.converted.MadeDirs, dir)
-			isKept := slices.ContainsFunc(kept, func(outer string) bool { return within(dir, outer) })
-			if !isKept {
-				c.notef(s, "The tmpfs at %s loses its options, and is empty and open to all only if the image lacks that "+
-					"directory. Otherwise it has the image's files, owner and mode.", dir)
-			}
 		}
 	}
 }

@@ -23,6 +23,8 @@ type Declared struct {
 	Command []string
 	// Entrypoint is the beginning of Command.
 	Entrypoint []string
+	// Env has its variables, as NAME=value.
+	Env []string
 	// HealthCheck begins with CMD, CMD-SHELL or NONE, unless it is empty.
 	HealthCheck []string
 }
@@ -37,6 +39,7 @@ func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
 		}
 		config := file.Config
 		declared = Declared{Volumes: slices.Sorted(maps.Keys(config.Volumes)), Command: slices.Concat(config.Entrypoint, config.Cmd), Entrypoint: config.Entrypoint}
+		declared.Env = config.Env
 		if config.Healthcheck != nil {
 			declared.HealthCheck = config.Healthcheck.Test
 		}

@@ -77,18 +77,25 @@ func (r *Reader) settle(in *instance) error {
 		return err
 	}
 	defer committed.Close()
-	isRewritten := func(change capture.Tampering) bool {
-		_, inLayer := layers.Locate(change.Path)
-		own, err := layers.ContentIn(in.mount.view, change.Path)
-		return inLayer && err == nil && hasContent(committed, change.Path, own)
-	}
-	if len(changes) < capture.MaxTamperings {
-		changes = slices.DeleteFunc(changes, isRewritten)
-	}
+	changes = WithoutRewrites(changes, in.mount.view, committed)
 	if err := judge(changes, nil); err != nil {
 		return err
 	}
 	return in.settleInMemory(committed)
+}
+
+// WithoutRewrites drops each change to a layer that has left a file of own with the bytes that it has in committed.
+func WithoutRewrites(changes []capture.Tampering, own, committed *volume.View) []capture.Tampering {
+	if len(changes) >= capture.MaxTamperings {
+		return changes
+	}
+	return slices.DeleteFunc(changes, func(change capture.Tampering) bool {
+		if _, inLayer := layers.Locate(change.Path); !inLayer {
+			return false
+		}
+		content, err := layers.ContentIn(own, change.Path)
+		return err == nil && hasContent(committed, change.Path, content)
+	})
 }
 
 func (in *instance) settleInMemory(committed *volume.View) error {

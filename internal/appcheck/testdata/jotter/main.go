@@ -42,6 +42,10 @@ func main() {
 		must(os.WriteFile("/notes.db", []byte("empty"), 0o644))
 	case "logs-reads":
 		must(os.MkdirAll("/data/logs", 0o755))
+	case "logs-reads-outside":
+		must(os.MkdirAll("/var/log", 0o755))
+	case "writes-settings":
+		must(os.WriteFile("/settings", []byte("the same at each start"), 0o644))
 	case "lock-file":
 		_, err := os.OpenFile("/data/lock", os.O_CREATE|os.O_EXCL, 0o644)
 		must(err)
@@ -115,6 +119,8 @@ func (n *notes) list(w http.ResponseWriter, _ *http.Request) {
 		_, _ = w.Write(n.memory)
 	case "logs-reads":
 		must(os.WriteFile("/data/logs/access", fmt.Append(nil, n.requests), 0o644))
+	case "logs-reads-outside":
+		must(os.WriteFile("/var/log/access", fmt.Append(nil, n.requests), 0o644))
 	case "counts-reads", "ticks-and-counts":
 		must(os.WriteFile("/data/hits", fmt.Append(nil, n.requests), 0o644))
 	case "makes-sessions":

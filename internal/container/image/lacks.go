@@ -1,0 +1,57 @@
+package image
+
+import (
+	"archive/tar"
+	"context"
+	"errors"
+	"io"
+	"path"
+	"runtime"
+	"strings"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/driftwell/driftwell/internal/disk"
+)
+
+// Lacks reports whether an image on this machine is known to have nothing at an absolute path. It fetches nothing.
+func Lacks(ctx context.Context, ref, name string) (lacks bool) {
+	if !disk.Exists(ref) {
+		return false
+	}
+	_ = withImage(ctx, ref, runtime.GOARCH, func(img v1.Image) error { // After an error it is not known.
+		all, err := img.Layers()
+		for _, layer := range all {
+			if found, err := layerHas(ctx, layer, name); found || err != nil {
+				return err
+			}
+		}
+		lacks = err == nil
+		return err
+	})
+	return lacks
+}
+
+func layerHas(ctx context.Context, layer v1.Layer, name string) (bool, error) {
+	content, err := layer.Uncompressed()
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = content.Close() }() // it was only read
+	plain, err := plainLayer(content)
+	if err != nil {
+		return false, err
+	}
+	for entries := tar.NewReader(&budget{left: defaultMaxBytes, r: plain}); ctx.Err() == nil; {
+		entry, err := entries.Next()
+		if errors.Is(err, io.EOF) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		if strings.HasPrefix(path.Join("/", entry.Name)+"/", name+"/") {
+			return true, nil
+		}
+	}
+	return false, ctx.Err()
+}

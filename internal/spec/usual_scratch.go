@@ -1,0 +1,24 @@
+package spec
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// CacheDir is where the Filesystem Hierarchy Standard has programs keep what they can make again.
+const CacheDir = "/var/cache"
+
+// UsualScratch returns the directories of logs and caches that a draft should list for a container, so that a read
+// which writes there waits for no commit. They are only those that the standard reserves for such files, since an
+// app's own logs/ or /tmp may hold its data.
+//
+// Even so, one is left out if it overlaps a mount, or if a setting, such as a variable or a word of the command, names
+// anything in it but a file like app.log. Kafka, for one, is often told to keep its data in /var/log.
+func UsualScratch(mounts, settings []string) []string {
+	return slices.DeleteFunc([]string{"/var/log", CacheDir}, func(dir string) bool {
+		named := regexp.MustCompile(regexp.QuoteMeta(dir)+`\b[^\s"',;]*`).FindAllString(strings.Join(settings, " "), -1)
+		return slices.ContainsFunc(named, func(name string) bool { return !strings.HasSuffix(name, ".log") }) ||
+			slices.ContainsFunc(mounts, func(mount string) bool { return IsWithin(mount, dir) || IsWithin(dir, mount) })
+	})
+}
