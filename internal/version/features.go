@@ -14,8 +14,6 @@ const (
 //
 // Keep the rows in alphabetical order.
 var (
-	// ArchiveRecords are the objects that state a timeline's beginning, its end, and what was pruned.
-	ArchiveRecords = Feature{since: 4}
 	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
 	ClaimsInMemos = Feature{since: 5}
 	// EarlierStamps lets a queued write carry some of the milestones before its stamp.

@@ -29,7 +29,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -50,7 +49,6 @@ type Config struct {
 	Stores  *archive.Stores
 	Slots   *Slots
 	Vault   *release.Vault
-	Gate    *version.Gate
 	// Record returns the service's record in the catalog.
 	Record func() catalog.Service
 	// Restarts returns the group's committed ones and the places of the latest, or false if they are not known yet.

@@ -191,7 +191,7 @@ func TestANewLeaderLeavesTheOldOneTimeForTheEntriesThatItLacks(t *testing.T) {
 }
 
 func TestAPlanCountsTheCutsThatHaveNoTime(t *testing.T) {
-	r := newRigAt(t, withoutStamps)
+	r := newOldRig(t)
 	before := r.shipped(r.lead())[2]
 	undated := r.unshipped(4)
 	r.crash(r.members[0])

@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/archive/restore"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // model is two members, and all that their clients have seen.
@@ -35,6 +34,17 @@ func (m *model) note(moments ...moment) {
 func (m *model) failOver() {
 	m.elect(m.backup)
 	m.primary, m.backup = m.backup, m.member()
+}
+
+// upgrade has a new primary take over, as the restart of each node does.
+func (m *model) upgrade() {
+	if m.primary == nil {
+		m.store.isOld.Store(false)
+		return
+	}
+	m.crash(m.primary)
+	m.store.isOld.Store(false)
+	m.failOver()
 }
 
 func (m *model) step() {
@@ -127,10 +137,10 @@ func TestEveryTimeGivesItsWritesOrIsRefused(t *testing.T) {
 	for name, upgradeAt := range map[string]int{"at version 4": 0, "across the upgrade": steps / 2, "at version 3": -1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := &model{rig: newRigAt(t, withoutStamps), rng: testkit.NewRand(t)}
+			m := &model{rig: newOldRig(t), rng: testkit.NewRand(t)}
 			for step := range steps {
 				if step == upgradeAt {
-					m.gate.Raise(version.Newest)
+					m.upgrade()
 				}
 				if step == 0 {
 					m.primary, m.backup = m.lead(), m.member()

@@ -94,7 +94,7 @@ func TestAShortSegmentHidesNoLongerOne(t *testing.T) {
 }
 
 func TestUndatedCutsAtTheEndAreRestored(t *testing.T) {
-	r := newRigAt(t, withoutStamps)
+	r := newOldRig(t)
 	a := r.lead()
 	before, undated := r.shipped(a)[2], r.unshipped(4)
 	r.crash(a)
@@ -119,7 +119,7 @@ func TestAFollowersLateDatesProveNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRigAt(t, withoutStamps)
+			r := newOldRig(t)
 			old, next := r.lead(), r.member()
 			before := r.shipped(old)[2]
 			r.store.fill()
@@ -146,7 +146,7 @@ func (r *rig) awaitRound(a *Archiver) {
 }
 
 func TestARestartThatDropsWritesIsAGap(t *testing.T) {
-	r := newRigAt(t, withoutStamps)
+	r := newOldRig(t)
 	whole := r.shipped(r.lead())[2]
 	r.restart()
 	before, dropped := r.shipped(r.lead())[2], r.unshipped(2)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Found says that the member leads, or is about to, a group that has yet to acknowledge its first write.
@@ -36,8 +35,6 @@ func (a *Archiver) NoteName() {
 // hasName is false while a restore prepares the incarnation, and another still serves.
 func (a *Archiver) hasName() bool { return a.wasReady.Load() || a.cfg.Record().ID == a.cfg.Service }
 
-func (a *Archiver) keepsRecords() bool { return a.cfg.Gate.Allows(version.ArchiveRecords) }
-
 func (a *Archiver) owner() archive.Owner {
 	record := a.cfg.Record()
 	record.Tenant = a.cfg.Tenant
@@ -51,7 +48,7 @@ func (s *shipment) terms() archive.Terms {
 // recordBeginning stores that record unless the timeline has it. One that has been lost is replaced only after a
 // base, so that a failover does not hide the loss.
 func (s *shipment) recordBeginning(t task) error {
-	if s.knowsBeginning || !s.keepsRecords() {
+	if s.knowsBeginning {
 		s.isNew = false
 		return nil
 	}
@@ -94,7 +91,7 @@ func (s *shipment) describeBeginning(t task) (archive.Beginning, error) {
 
 // recordEnd follows the segment with the group's tombstone.
 func (s *shipment) recordEnd() (err error) {
-	if s.tombstone != 0 && s.keepsRecords() {
+	if s.tombstone != 0 {
 		if err = s.timeline.PutEnd(s.ctx, s.tombstone); err == nil {
 			s.tombstone = 0
 		}

@@ -52,19 +52,6 @@ func TestADeposedLeadersBaseHidesNoWrite(t *testing.T) {
 	r.expect(later...)
 }
 
-func TestNoRecordIsStoredBeforeTheUpgradeHasFinished(t *testing.T) {
-	r := newRigAt(t, withoutStamps)
-	r.shipped(r.lead())
-	r.restart()
-	a := r.lead()
-	r.settle(a)
-	r.age(2 * time.Hour)
-	r.must(r.flush(a, true))
-	if r.retire(a); len(r.objects("records/*")) > 0 || len(r.objects("")) != 1 {
-		t.Errorf("the store has %v", r.objects("*/*"))
-	}
-}
-
 func TestALossDoesNotPassForPruning(t *testing.T) {
 	for _, pattern := range []string{"", "snapshots/*", "records/*begin"} {
 		r := restoredTwice(t)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,6 @@ import (
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // faultyStore asks its fault about each upload, once all the bytes have been sent.
@@ -33,10 +33,26 @@ type faultyStore struct {
 	backup.Store
 	fault   atomic.Pointer[func(ctx context.Context, name string) error]
 	uploads atomic.Int64
+	// isOld has it keep no records, and no word of them in a release.
+	isOld atomic.Bool
 }
 
 func (s *faultyStore) Put(ctx context.Context, name string, content []byte) error {
-	return s.Save(ctx, name, func(w io.Writer) error { _, err := w.Write(content); return err })
+	if s.isOld.Load() && strings.Contains(name, "/records/") {
+		return nil
+	}
+	err := s.Save(ctx, name, func(w io.Writer) error { _, err := w.Write(content); return err })
+	if err != nil || !s.isOld.Load() || !strings.Contains(name, "/releases/") {
+		return err
+	}
+	parts := strings.Split(name, "/") // KEY/services/NAME/TIMELINE/releases/N
+	timeline, _ := archive.Archive{Store: s.Store, Key: archive.Key{1}}.TimelineNamed(parts[2], parts[3])
+	stored, err := timeline.Release(ctx, id.Release(testkit.Must(strconv.Atoi(parts[5]))))
+	if err != nil {
+		return err
+	}
+	stored.Recorded = false
+	return timeline.PutRelease(ctx, stored)
 }
 
 func (s *faultyStore) Save(ctx context.Context, name string, write func(io.Writer) error) error {
@@ -72,7 +88,6 @@ type rig struct {
 	members []*Archiver
 	written id.Index
 	account string
-	gate    *version.Gate
 	// clock and wall are in nanoseconds.
 	clock, wall atomic.Int64
 
@@ -86,15 +101,16 @@ type rig struct {
 	events   []string
 }
 
-func newRig(t *testing.T) *rig { return newRigAt(t, version.Newest) }
+// newOldRig stores what 0.3.0 did, whose logs have no times, and whose archives have no records.
+func newOldRig(t *testing.T) *rig {
+	r := newRig(t)
+	r.store.isOld.Store(true)
+	return r
+}
 
-// withoutStamps is the last cluster version whose logs have no times, and whose archives have no records.
-const withoutStamps version.Cluster = 3
-
-func newRigAt(t *testing.T, cluster version.Cluster) *rig {
+func newRig(t *testing.T) *rig {
 	r := &rig{t: t, dir: t.TempDir(), log: map[id.Index]group.Entry{}, last: group.Origin.Index, term: 1}
 	r.record = catalog.Service{ID: id.Service{Name: "shop", Incarnation: 1}, State: catalog.Ready}
-	r.gate = version.NewGate(cluster)
 	r.store = &faultyStore{Store: storeIn(t, r.dir)}
 	r.archive = archive.Archive{Store: r.store, Key: archive.Key{1}}
 	r.wall.Store(time.Now().UnixNano())
@@ -112,7 +128,7 @@ func newRigAt(t *testing.T, cluster version.Cluster) *rig {
 	return r
 }
 
-func (r *rig) hasStamps() bool { return r.gate.Allows(version.ArchiveRecords) }
+func (r *rig) hasStamps() bool { return !r.store.isOld.Load() }
 
 func (r *rig) must(err error) {
 	r.t.Helper()
@@ -136,7 +152,6 @@ func (r *rig) member() *Archiver {
 		Tenant: r.record.Tenant,
 		Stores: &archive.Stores{Key: r.archive.Key, Cluster: r.store, Keep: time.Hour},
 		Record: func() (record catalog.Service) { r.locked(func() { record = r.record }); return record },
-		Gate:   r.gate,
 		Restarts: func() (now lineage.Restarts, places []group.RestartPlace, _ bool) {
 			r.locked(func() { now, places = r.restarts, r.places })
 			return now, places, true

@@ -322,7 +322,7 @@ func (s *shipment) readEntries(through id.Index) (entries []group.Entry, _ error
 }
 
 func (s *shipment) storeStart(t task) error {
-	if s.resumes && s.keepsRecords() {
+	if s.resumes {
 		if err := s.timeline.PutResumed(s.ctx, s.start.Index); err != nil {
 			return err
 		}

@@ -28,7 +28,6 @@ func (r *run) newArchiver() *archiver.Archiver {
 	return archiver.New(archiver.Config{
 		Service: r.ID, Tenant: r.Sandbox.Tenant, Stores: n.Archives, Slots: &n.archiveSlots, Vault: n.Vault,
 		Hold: r.holdVolume, WriteImage: r.writeImage, Event: r.Record, Clock: n.Clock, Now: n.WallClock.Now,
-		Gate:   n.Peers.Gate(),
 		Record: func() catalog.Service { record, _ := n.Catalog.Service(r.ID.Name); return record },
 		Entries: func(from, through id.Index) ([]group.Entry, error) {
 			return group.ReadEntries(r.space.Log, from, through)
