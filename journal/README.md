@@ -20,6 +20,7 @@ The reviewers and testers that these pages mention were language models that had
 | [TCP ports and private services](ports.md) | How do other protocols reach a primary, and what may one service tell another before it commits? |
 | [A record of transactions under faults](transactions-under-faults.md) | Does either hold lose a commit or show what is later undone, and would the record tell? |
 | [Holding syncs](hold-sync.md) | How does a database pay one round trip for a transaction, and not one for each statement? |
+| [Starts that do not commit](uncut-starts.md) | How does what an app saved as it stopped outlive a start that consumes it and is cut short? |
 | [Calls to the outside](outbound-calls.md) | How is a call kept from resting on state that a failover undoes, and what of an app that needs the network to start? |
 | [gRPC](grpc.md) | How does a call reach a server that speaks only HTTP/2? |
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |

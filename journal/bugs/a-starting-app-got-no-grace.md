@@ -34,6 +34,8 @@ So it cures only small starts, and the starts that outlast a shutdown's minute a
 It also took the signal and the grace from a start that is cut short, which `TestAShutdownWaitsOnlyAMinuteForAStart` requires.
 By reading, it would change every start of every app: a crash would repeat all that the start had done outside, and not just its last 50 ms. It was not kept.
 
-**Tests.** `TestAPlannedStopLetsAnAppWithAGraceFinishStarting`, `TestAShutdownWaitsOnlyAMinuteForAStart`, `TestAnAppThatIsStillStartingKeepsAllOfItsGrace`,
+**Tests.** `TestAPlannedStopLetsAnAppThatHasCalledOutFinishStarting`, `TestAShutdownWaitsOnlyAMinuteForAStart`, `TestAnAppThatIsStillStartingKeepsAllOfItsGrace`,
 `TestAStopBetweenTwoRunsHoldsBackTheNext`, `TestStopSignalsTheSidecarsThatHaveStartedAndStartsNoOther` and `TestKioskKeepsItsSessionsThoughItsNodeStopsWhileItLoadsThem`.
-`TestSleepLetsAnAppWithAGraceFinishStarting` passed before the fix too. Expected to fail: `TestASaveOutlivesAStartThatIsCutShort`, `TestAShutdownCutsNoStartShort`.
+`TestSleepLetsAnAppWithAGraceFinishStarting` passed before the fix too.
+
+Since 0.5.0 [a start commits only when it ends](../uncut-starts.md), and these waits are only for one that has made a call.

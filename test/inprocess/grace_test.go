@@ -14,9 +14,13 @@ import (
 )
 
 // newStarting returns a service with a stop_grace that has just moved, so that its app has most of its start before it.
-func newStarting(t *testing.T, start time.Duration) *polled {
+// It has consumed its save, and if it calls out, that has committed.
+func newStarting(t *testing.T, start time.Duration, callsOut bool) *polled {
 	c := newPolled(t, "stop_grace: 5s\nreaders: none\n")
-	c.spec.Env = map[string]string{startEnv: start.String()}
+	c.spec.Env = map[string]string{startEnv: start.String(), consumeEnv: "y"}
+	if callsOut {
+		c.spec.Env[callEnv] = "y"
+	}
 	c.deploy("slow")
 	c.moveToBackup()
 	c.primary, c.backup = c.backup, c.primary
@@ -43,7 +47,7 @@ func (m *machine) expectStop(t *testing.T, cutShort int32) {
 	}
 }
 
-func TestAPlannedStopLetsAnAppWithAGraceFinishStarting(t *testing.T) {
+func TestAPlannedStopLetsAnAppThatHasCalledOutFinishStarting(t *testing.T) {
 	t.Parallel()
 	for name, stop := range map[string]func(*polled){
 		"a move":     (*polled).moveToBackup,
@@ -57,7 +61,7 @@ func TestAPlannedStopLetsAnAppWithAGraceFinishStarting(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				c := newStarting(t, 50*time.Second)
+				c := newStarting(t, 50*time.Second, true)
 				stop(c)
 				c.primary.expectStop(t, 0)
 			})
@@ -67,7 +71,7 @@ func TestAPlannedStopLetsAnAppWithAGraceFinishStarting(t *testing.T) {
 
 func TestAShutdownWaitsOnlyAMinuteForAStart(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newStarting(t, 3*time.Minute)
+		c := newStarting(t, 3*time.Minute, true)
 		if took := c.shutDown(); took > 2*time.Minute {
 			t.Errorf("the shutdown took %v", took)
 		}
@@ -80,29 +84,47 @@ func TestAShutdownCutsNoStartShort(t *testing.T) {
 		return
 	}
 	inBubble(t, func(t *testing.T) {
-		c := newStarting(t, 3*time.Minute)
+		c := newStarting(t, 3*time.Minute, true)
 		c.shutDown()
 		c.primary.expectStop(t, 0)
 	})
 }
 
 func TestASaveOutlivesAStartThatIsCutShort(t *testing.T) {
-	const lost = "the next start found no save"
-	if testkit.KnownBug(t, lost) {
-		return
+	t.Parallel()
+	const start = 3 * time.Minute
+	deploy := func(c *polled) {
+		c.spec.Env = map[string]string{startEnv: "1s", consumeEnv: "y"}
+		c.deploy("quick")
 	}
-	inBubble(t, func(t *testing.T) {
-		c := newPolled(t, "stop_grace: 5s\nreaders: none\n")
-		c.spec.Env = map[string]string{startEnv: "20s", consumeEnv: "y"}
-		c.deploy("slow")
-		c.moveToBackup()
-		time.Sleep(10 * time.Second)
-		c.powerOff(c.backup)
-		c.await("the next start", func(s status.Service) bool { return s.Primary.Node == c.primary.Name })
-		if time.Sleep(30 * time.Second); c.primary.platform.lostSaves.Load() > 0 {
-			t.Error(lost)
-		}
-	})
+	for name, stop := range map[string]func(*polled){
+		"a power cut": func(c *polled) { c.powerOff(c.primary) },
+		"a move":      (*polled).moveToBackup,
+		"a deploy":    deploy,
+		"a shutdown":  func(c *polled) { c.shutDown() },
+		"a power cut in a deploy": func(c *polled) {
+			from, request := c.backup.operator, release.Request{ID: "again", Power: release.Restart}
+			c.processes.Go(func() { _, _ = from.Deploy(c.t.Context(), serviceName, request, func(operator.Progress) {}) })
+			time.Sleep(10 * time.Second)
+			c.powerOff(c.primary)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newStarting(t, start, false)
+				stop(c)
+				testkit.Polling{Every: time.Second, For: 3 * start}.Await(t, "a start to end", func() bool {
+					code, _ := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"after"}`)
+					return code == http.StatusCreated
+				})
+				for _, m := range c.machines {
+					if m.platform.lostSaves.Load() > 0 {
+						t.Errorf("a start at %s found no save", m.Name)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestSleepLetsAnAppWithAGraceFinishStarting(t *testing.T) {
@@ -174,7 +196,7 @@ func TestAStoppingNodeServesOnWhileItsDumpBlocksTheWayToTheBackup(t *testing.T) 
 func TestAStopWaitsForTheStartThatItBroughtAbout(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newPolled(t, "stop_grace: 30s\nreaders: none\n")
-		c.spec.Env = map[string]string{startEnv: "40s", dumpEnv: "8192"}
+		c.spec.Env = map[string]string{startEnv: "40s", dumpEnv: "8192", consumeEnv: "y", callEnv: "y"}
 		c.deploy("slow")
 		c.book(c.witness, "before")
 		c.narrow(c.primary, c.backup)

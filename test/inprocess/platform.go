@@ -18,6 +18,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/container/outbound"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
@@ -138,6 +139,9 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
 	started.numbersDumps = launcher.Spec.Env[numberDumpsEnv] != ""
 	started.consumes, started.lostSaves = launcher.Spec.Env[consumeEnv] != "", &p.lostSaves
+	if launcher.Primary && launcher.Spec.Env[callEnv] != "" {
+		started.findGate = launcher.FindGate
+	}
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -220,6 +224,8 @@ type process struct {
 	graces *atomic.Int32
 	// usesGrace is set if its spec asks for a stop_grace. Otherwise it exits as soon as it is told to.
 	usesGrace bool
+	// findGate is set if it calls the outside in the middle of a slow start.
+	findGate outbound.GateFinder
 	// It is loading for startTime.
 	startTime time.Duration
 	loading   atomic.Bool
@@ -323,6 +329,7 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 		if p.consumes && p.markSave('c') == 'c' {
 			p.lostSaves.Add(1)
 		}
+		p.callOut()
 		if !notify.Sleep(p.alive, p.startTime) {
 			p.interrupt()
 		}
@@ -435,6 +442,18 @@ func (p *process) markSave(mark byte) byte {
 		_, _ = f.WriteAt([]byte{mark}, 0)
 	}
 	return last[0]
+}
+
+// callEnv has an app with a slow start call the outside, once it has consumed any save.
+const callEnv = "CALL_AT_START"
+
+func (p *process) callOut() {
+	if p.findGate == nil {
+		return
+	}
+	if gate, err := p.findGate(p.alive); err == nil {
+		_ = gate.AwaitOutbound(p.alive) // A fault kills the app.
+	}
 }
 
 func (p *process) interrupt() {

@@ -49,6 +49,12 @@ type committer struct {
 	// progress is broadcast when a cut has been sealed, proposed or committed.
 	progress notify.Signal
 
+	// appMaySave is false for an app with no stop_grace. Its starts have nothing to consume, and are cut as they go.
+	appMaySave bool
+	// roomForStart is [Config.RoomForStart], which is next asked once a start has written roomCheckBytes.
+	roomForStart   func(ctx context.Context, cutBytes int64) error
+	roomCheckBytes atomic.Int64
+
 	// mustAge has the next cut let the ledger forget, even if it records no write.
 	mustAge atomic.Bool
 	// inGrace is set while the app is using its stop_grace.
@@ -62,7 +68,7 @@ type committer struct {
 func newCommitter(life *lifetime, cfg *Config, keys *ledger.Ledger, admission *admit.Controller) *committer {
 	c := &committer{
 		lifetime: life, head: cfg.Head, mount: cfg.Mount, ledger: keys, group: cfg.Group,
-		taskDue: make(chan struct{}, 1),
+		taskDue: make(chan struct{}, 1), roomForStart: cfg.RoomForStart, appMaySave: cfg.Spec.Grace() > 0,
 		pipeline: commit.New(commit.Config{
 			Admission: admission, Committed: cfg.Head.Version(), HasReaders: cfg.Spec.ReaderKind() != spec.ReadersNone,
 			LongRoom: keys.RoomBesideLongWrites(cfg.Spec.Resources.DiskBytes),

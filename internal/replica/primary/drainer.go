@@ -53,6 +53,7 @@ func (p *Primary) Drain(ctx context.Context, order DrainOrder) (_ context.Contex
 			Err: err, Waited: waited, OutOfPatience: order.Patience.Err() != nil,
 			Ended: order.Term.Err() != nil || p.Err() != nil, NodeStopping: order.NodeStopping.Err() != nil,
 			Busy: p.IsBusy(), Late: p.LateWrites(), RunsJob: p.RunsJob(), SlowestWrite: p.SlowestWrite(),
+			StartIsCut: p.TooEarlyToFinish(),
 		})
 		if step.Unhurried {
 			ctx = order.Term

@@ -10,46 +10,24 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 )
 
 // lastCommitTimeout bounds the wait for each entry of what an app wrote as it stopped.
 const lastCommitTimeout = 10 * time.Second
 
-// HasStopGrace reports whether a planned stop must go through [Primary.Finish].
-func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.Grace() > 0 && !p.cfg.Spec.Stopped }
+// HasStopGrace reports whether the planned stop of a drained Primary must go through [Primary.Finish].
+// A start that is being dropped has nothing to save.
+func (p *Primary) HasStopGrace() bool {
+	return p.specHasGrace() && !p.commits.is(p.commits.pipeline.DropsStart)
+}
+
+func (p *Primary) specHasGrace() bool { return p.cfg.Spec.Grace() > 0 && !p.cfg.Spec.Stopped }
 
 // Working is [App.Working] for the run that is healthy, if there is one. A write whose client has left counts too.
 func (p *Primary) Working(due bool) bool {
 	current := p.app.current()
 	return current != nil && current.Working(due) || p.viewer.isLingering()
-}
-
-// TooEarlyToFinish reports whether an app with a stop_grace is starting. It may have consumed what it saved as it
-// last stopped, and be unable to save that again until it is healthy.
-// One whose last start hung may never be, and does not count. Nor does the pause after a failure.
-func (p *Primary) TooEarlyToFinish() bool {
-	p.app.mu.Lock()
-	defer p.app.mu.Unlock()
-	isRetrying := p.app.starting != nil && !errors.Is(p.app.lastErr, app.ErrNeverHealthy)
-	return p.HasStopGrace() && p.app.healthy == nil && (p.app.lastErr == nil || isRetrying) && !p.app.isStopped()
-}
-
-// AwaitStart returns when it is no longer [Primary.TooEarlyToFinish], when that start fails, or when ctx
-// or the Primary ends.
-func (p *Primary) AwaitStart(ctx context.Context) (waited bool) {
-	ctx, cancel := notify.Either(ctx, p.ctx)
-	defer cancel()
-	if ctx.Err() != nil || p.Err() != nil || !p.TooEarlyToFinish() {
-		return false
-	}
-	_, before, _ := p.app.health()
-	_ = p.app.changed.Until(ctx, func() bool { // the caller looks again
-		_, failures, _ := p.app.health()
-		return failures > before || !p.TooEarlyToFinish()
-	})
-	return true
 }
 
 // Finish gives the app of a drained Primary its spec's stop_grace to exit by itself, and returns

@@ -76,6 +76,9 @@ type rig struct {
 	diskBytes int64
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
+	// activity tells the primary of a write for no request. crowded leaves the members no room for a large cut.
+	activity chan struct{}
+	crowded  atomic.Bool
 	// proven, if set, makes the next primary a trial start.
 	proven          func() error
 	callsOnTrial    bool
@@ -127,6 +130,7 @@ func newRig(t *testing.T) *rig {
 		t.Fatal(err)
 	}
 	r := &rig{t: t, volume: v, callers: [][]string{{"cookie"}}, finishSlow: make(chan struct{}), appEnds: make(chan net.Conn, 1)}
+	r.activity = make(chan struct{})
 	if r.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()}); err != nil {
 		t.Fatal(err)
 	}
@@ -175,6 +179,7 @@ func (r *rig) failOver() {
 			}, nil
 		},
 		RoomForWrite: func(*exchange.Request) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
+		RoomForStart: r.roomForStart,
 		Report: func(_, message string) {
 			if message == keptLockMessage {
 				r.toldOfLock.Add(1)
@@ -269,7 +274,7 @@ func (r *rig) ChangesSoFar() (uint64, error) {
 	return r.changes.Add(r.cachedChanges.Swap(0)), nil
 }
 
-func (r *rig) Activity() <-chan struct{} { return nil }
+func (r *rig) Activity() <-chan struct{} { return r.activity }
 func (r *rig) Changes() uint64           { return r.changes.Load() }
 func (r *rig) LastChanged() string       { return "file" }
 func (r *rig) LocksDue() bool            { return false }

@@ -114,6 +114,7 @@ type supervisor struct {
 	started func()
 	viewer  *viewer
 	syncs   *syncAccount
+	commits *committer
 
 	// launching is held while a container comes or goes and during a cut, so
 	// that a cut never has to freeze a container that it does not know.
@@ -144,6 +145,7 @@ func (s *supervisor) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		s.commits.wantCut(0) // The next start must not hold back the last writes of this run.
 		s.mu.Lock()
 		steady := s.lastErr == nil && time.Since(began) >= steadyAfter
 		if steady {
@@ -169,6 +171,8 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	if !s.awaitRestart(ctx) {
 		return nil
 	}
+	s.commits.beginStart()
+	defer s.commits.endStart()
 	endLoan := sync.OnceFunc(s.lendRoom())
 	defer endLoan()
 	if last := s.recovered.Load(); last != nil { // Sleep may have been called off.
@@ -206,6 +210,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 		return err
 	}
 	endLoan()
+	s.commits.endStart() // before beginHolding, which pays for the syncs until now
 	s.viewer.endStart(current)
 	s.recovered.Store(current)
 	s.started()

@@ -68,8 +68,14 @@ func (a *syncAccount) nextCommit() *commitWait {
 	return a.latest
 }
 
-// owe makes later bytes wait until all that has been written by now has committed.
-func (a *syncAccount) owe() { a.p.commits.update(func(time.Duration) { a.debt.Store(a.nextCommit()) }) }
+// owe makes later bytes wait until all that has been written by now has committed. No bytes pass during a start.
+func (a *syncAccount) owe() {
+	a.p.commits.update(func(time.Duration) {
+		if !a.p.commits.pipeline.IsStarting() {
+			a.debt.Store(a.nextCommit())
+		}
+	})
+}
 
 // syncGate holds one run's syncs, and is the [stream.Gate] of its ports with `hold: sync`. It is nil without those.
 type syncGate struct {

@@ -126,6 +126,11 @@ func TestAJobWaitsForASlowStartAfterACrash(t *testing.T) {
 func TestAPlannedStopWaitsForAStartThatFollowsACrash(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.crashIntoASlowStart()
+		if r.primary.TooEarlyToFinish() {
+			r.t.Error("a start that could be dropped is waited for")
+		}
+		r.note("consumed")
+		testkit.Check(r.t, r.primary.AwaitOutbound(r.t.Context()))
 		if !r.primary.AwaitStart(r.t.Context()) || r.primary.app.current() == nil {
 			r.t.Error("the app would be stopped in the middle of its start")
 		}

@@ -9,11 +9,8 @@ import (
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/app"
-	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
@@ -151,24 +148,7 @@ func (r *Rollout) checkRoom(pending release.Release, view *volume.View, mount ca
 		return err
 	}
 	stateBytes, _, _ := view.Usage()
-	return r.checkRoomForCut(min(int64(mount.BytesWritten), stateBytes))
-}
-
-// checkRoomForCut returns an error if some member's disk could not take a release's first cut.
-// Its blocks are on this node's disk already, or else a rehearsal's are, whose place they will take.
-func (r *Rollout) checkRoomForCut(cutBytes int64) error {
-	if !diskspace.IsLargeCut(cutBytes) {
-		return nil
-	}
-	box := r.cfg.Sandbox
-	for _, reply := range peer.CallAll[status.Report](r.ctx, box.Peers, r.cfg.Group.Status().Nodes(), status.Method, box.Service) {
-		needed := diskspace.ForLargeCut(cutBytes, reply.Value.Group.HasCopy && reply.Node != box.Peers.Self())
-		if reply.Err == nil && reply.Value.FreeBytes < needed {
-			return fmt.Errorf("it wrote %d MiB before it was healthy, which must commit as a whole; for that %s needs %d MiB of free disk, and has %d MiB "+
-				"(make room there, or migrate in smaller steps)", cutBytes>>20, reply.Node, needed>>20, reply.Value.FreeBytes>>20)
-		}
-	}
-	return nil
+	return r.cfg.Leader.CheckRoomForCut(r.ctx, min(int64(mount.BytesWritten), stateBytes))
 }
 
 // warmUp prepares the mount on which a busy service's next release will start.

@@ -327,9 +327,11 @@ func (r *Rollout) edit(change func(release.History) (release.History, error)) er
 	}()
 	waiting, cancel := context.WithTimeout(ctx, primaryTimeout)
 	defer cancel()
-	if _, err := r.cfg.Leader.AwaitPrimary(waiting); err != nil {
+	p, err := r.cfg.Leader.AwaitPrimary(waiting)
+	if err != nil {
 		return fmt.Errorf("no primary is running here, and `driftwell events` says why: %w", err)
 	}
+	p.AwaitUncutStart(ctx)
 	defer r.editing.take()()
 	return r.cfg.Leader.Amend(ctx, func(head *volume.View) error { return release.Edit(head, change) })
 }

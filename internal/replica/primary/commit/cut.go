@@ -59,6 +59,7 @@ const (
 // cutter is the part of a [Pipeline] that decides when to cut.
 type cutter struct {
 	prompter
+	starter
 	phase            phase
 	next, sealing    *cut
 	lastSealed       *cut
@@ -349,6 +350,7 @@ func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
 	c.sealed, c.sealedAt, c.version, c.empty, c.writtenBytes = true, now, s.Version, s.Empty, s.WrittenBytes
 	p.phase, p.sealing, p.lastSealed, p.stalledAt = stalled, nil, c, now
 	p.pending, p.writtenBytes = append(p.pending, c), p.writtenBytes+c.writtenBytes
+	p.noteSealInStart(s.Empty)
 	if s.Ships {
 		p.unshipped++
 	}
@@ -360,6 +362,7 @@ func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
 func (p *Pipeline) Drain(now time.Duration) {
 	p.drains++
 	p.admission.DrainBegan(now)
+	p.haltBeforeStart()
 }
 
 // IsDraining reports whether any call of Drain is in force.
@@ -368,9 +371,9 @@ func (p *Pipeline) IsDraining() bool { return p.drains > 0 }
 // Drained reports whether the last cut of a drain has been proposed.
 func (p *Pipeline) Drained() bool { return p.halted && p.phase != sealing && p.unshipped == 0 }
 
-// CutAgain has a drained pipeline take one more cut, with the gate still shut.
+// CutAgain has a drained pipeline take one more cut, with the gate still shut, unless it [Pipeline.DropsStart].
 func (p *Pipeline) CutAgain(now time.Duration) {
-	p.halted = false
+	p.halted = p.dropsStart
 	p.Tick(now)
 }
 
@@ -378,5 +381,6 @@ func (p *Pipeline) CutAgain(now time.Duration) {
 func (p *Pipeline) Resume(now time.Duration) {
 	p.drains--
 	p.halted = p.halted && p.drains > 0
+	p.noteHalt()
 	p.Tick(now)
 }

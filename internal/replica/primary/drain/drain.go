@@ -115,8 +115,10 @@ type Facts struct {
 	OutOfPatience, Ended bool
 	// NodeStopping says that the node has begun to stop.
 	NodeStopping bool
-	// Busy says that a write is long, or that an app with a stop_grace is starting.
+	// Busy says that a write is long, or that an app with a stop_grace is in a start that must be waited for.
 	Busy bool
+	// StartIsCut says that part of such a start is in the log, so that it can no longer be dropped.
+	StartIsCut bool
 	// Late has the writes for which no Hold waits any longer.
 	Late         Late
 	RunsJob      bool
@@ -143,8 +145,9 @@ type Drain struct {
 	// deadline is when it stops going back for overdue writes.
 	deadline time.Duration
 	// err is the outcome so far.
-	err       error
-	holdsLeft int
+	err              error
+	holdsLeft        int
+	wentBackForStart bool
 }
 
 // Begin returns a drain that has taken no step.
@@ -218,11 +221,15 @@ func (d *Drain) awaitCommits() Step {
 }
 
 // afterHold goes back for a write that has fallen overdue meanwhile, and waits for it with the gate open again.
+// It does so once for a start that has been cut meanwhile.
 func (d *Drain) afterHold(now time.Duration, f Facts) Step {
 	switch {
 	case d.plan.Purpose == Pause:
 	case d.mustSpare(now, f):
 		return d.spare(f)
+	case f.StartIsCut && !d.wentBackForStart && d.canWait(now, f):
+		d.state, d.wentBackForStart = reopening, true
+		return Step{Kind: Reopen}
 	case f.Late[Overdue] > 0 && d.plan.Policy != StopOverdue && d.canWait(now, f):
 		d.state = reopening
 		return Step{Kind: Reopen}

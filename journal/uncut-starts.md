@@ -1,0 +1,39 @@
+# A start commits only when it ends
+
+## The problem
+
+An app such as Tomcat saves its sessions as it stops, and loads and removes that file as it starts. The removal committed within 50 ms. If the start was then cut short, by a power cut or by a shutdown that
+had waited its minute, the next primary found no save. [Waiting for the start](bugs/a-starting-app-got-no-grace.md) covered only planned stops, and made them slow.
+
+## The design
+
+While an app starts, its writes ask for no cut (`replica/primary/commit/start.go`). They commit when it is healthy, or has ended. A failover before that finds the state as it was before the start.
+A move or a shutdown no longer waits for such a start. Its drain takes no last cut, and the app is killed with no signal, since nothing that it wrote is kept. If the move fails, the start just goes on.
+
+We chose that over making every start a trial start, in which no cut at all is taken. A crashed run's last responses, a call and a job's record all need a cut during a start, and each would have needed an exception.
+Here anything that waits still gets its cut, so I2 and I3 are as they were. These are the cases:
+
+| What meets a start | What happens |
+|---|---|
+| A call to `uses` or the outside | It has the start cut, since [it must rest on committed state](outbound-calls.md). If that cut is not empty, a planned stop waits for the start as before. So those waits could not be deleted. |
+| A sync, with `hold: sync` | It asks for no cut. No port is open yet, and one commit pays for all as the app becomes healthy. |
+| A deploy, `stop` or `restart` | Its record waits for the start to end, unless the one before it hung. Otherwise that record's cut would commit the start. |
+| A long recovery | The blocks are on disk, and not in memory. From 64 MiB on, each time that they double, the members are asked for room for twice as many. If one lacks it, the start is cut as it goes. |
+| The app's own exit, or `limits.start_timeout` | What it wrote commits, and the next run starts on that, as on one server. To undo it would also undo a long recovery's progress, perhaps for ever. |
+
+An [earlier attempt](bugs/a-starting-app-got-no-grace.md) gave up at 384 KiB, and so cured only small starts. Its fear that a crash would repeat a start's outside effects is gone, now that each call commits.
+
+## What it costs
+
+What a start writes is now sent after it, and not beside it, so the first response after a large recovery comes later.
+We killed the primary of an app that writes 256 MiB of random bytes as it starts, pausing 10 ms after each, with three sites 20 ms apart on one busy machine (load average over 100 on 32 cores). In three alternating runs,
+the next write succeeded after 4.2 to 4.5 s before this change, and after 6.8 to 6.9 s with it. With a start that writes nothing, one run each took 0.2 and 0.3 s. An app with `stop_grace: 0s` saves nothing, so its starts are cut as before.
+
+A failover in mid-start repeats the whole recovery. A deploy that meets a start is recorded only after it, and so its rehearsal no longer overlaps that start.
+
+## What is left
+
+A start that has been cut for a call or for room is still at risk from a shutdown that has waited a minute (`TestAShutdownCutsNoStartShort`, an expected failure), and from a crash.
+To leave such a start uncut is what 0.4.0 did for calls in a trial start, and it charged twice.
+
+**Tests:** `TestASaveOutlivesAStartThatIsCutShort`, and those in `replica/primary/start_test.go`.
