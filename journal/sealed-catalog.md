@@ -65,6 +65,6 @@ The same word that the cluster is new decides whether it starts at the newest ve
 
 ## What is left
 
-- A restore that nobody announces, while no node that knows more can connect, passes for the truth. That is a rollback of most disks, and outside the fault model.
+- A restore that nobody announces passes for the truth if [most nodes](bugs/a-catalog-that-is-restored-without-notice.md) know no more. That is a rollback of most disks, and outside the fault model.
 - So is a catalog that opens on the answers of old mirrors alone, none of which lists the nodes that know more.
 - In mid-upgrade, nodes of the previous release keep to no seal, and deploy as they always did.

@@ -46,3 +46,19 @@ func TestADeployNamesTheNodesThatMayStillServeThePublic(t *testing.T) {
 		})
 	}
 }
+
+func TestAFirstDeploySucceedsOnlyOnceHalfOfTheNodesHaveSavedIt(t *testing.T) {
+	f := start(t)
+	f.Config.Trusted = []id.Node{"a"}
+	f.client = admin.NewClient(f.Config)
+	defer f.client.Close()
+	lose := func(node id.Node) {
+		f.Nodes[node].Kill()
+		f.Network.Await("a", node, false)
+	}
+	lose("d")
+	lose("c")
+	check(t, f.deployNamed("saved", "f: 0\nsites: [a]"))
+	lose("b")
+	wantError(t, f.deployNamed("unsaved", "f: 0\nsites: [a]"), admin.Unavailable, "most nodes have not heard")
+}

@@ -132,7 +132,9 @@ func (s *Server) deployFirst(
 	}
 	unaware := s.nodesOtherThan(s.announce(steady, service))
 	s.Events.Record(declared.Name, "deployed", fmt.Sprintf("incarnation %d runs the image %s", service.ID.Incarnation, service.ImageDigest))
-	if err := s.confirmHosts(steady, service, declared.Claims(), unaware); err != nil {
+	err = cmp.Or(s.confirmHosts(steady, service, declared.Claims(), unaware),
+		checkClaimsSaved(s.Catalog, declared.Name, unaware))
+	if err != nil {
 		return Deployed{}, err
 	}
 	return Deployed{Summary: s.summarize(service), Warnings: exposure{&s.Config}.warnings(steady, &service)}, nil

@@ -250,6 +250,12 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 			"One that is cut off may answer requests by the old spec until it has. "+
 			"Deploy again to see whether all have heard", now.Number, unaware)
 	}
+	if request.Code != nil && (now.Number == 1 || len(now.Spec.Claims()) > 0) {
+		err := checkClaimsSaved(s.Catalog, name, unaware)
+		if err != nil {
+			return Deployed{}, err
+		}
+	}
 	// A change of secrets takes no host, and needs no catalog.
 	if request.Code != nil || len(unaware) == 0 {
 		if err := s.confirmHosts(ctx, service, now.Spec.Claims(), unaware); err != nil {
@@ -299,6 +305,16 @@ func (s *Server) spread(ctx context.Context, service catalog.Service, number id.
 
 func (s *Server) nodesOtherThan(some []id.Node) []id.Node {
 	return slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool { return slices.Contains(some, node) })
+}
+
+// checkClaimsSaved fails unless half of the nodes have saved a service's record. A roll call relies on that to find
+// that the catalog has lost it.
+func checkClaimsSaved(mirror *catalog.Catalog, name string, unaware []id.Node) error {
+	if 2*len(unaware) <= len(mirror.Nodes()) {
+		return nil
+	}
+	return servingBut("%s is serving, but most nodes have not heard of it: %v. If the catalog were restored now, "+
+		"it could give its name or hosts away. Deploy again when half of the nodes are up", name, unaware)
 }
 
 // confirmHosts fails if a node that has not heard of a deploy may lead one of its hosts to the service that had it before.

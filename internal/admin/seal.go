@@ -61,6 +61,8 @@ func (s *Server) statusOf(ctx context.Context, name string) (status.Service, err
 func deny(mirror *catalog.Catalog, notFound error) error {
 	if seal, sealed := mirror.Seal(); sealed {
 		return seal
+	} else if awaited, isOn := mirror.RollCall(); isOn {
+		return awaited
 	} else if !mirror.Loaded() {
 		return catalog.ErrNotLoaded
 	} else if !mirror.Current() {

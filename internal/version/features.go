@@ -36,4 +36,6 @@ var (
 	UnarchivedInstances = Feature{since: 5}
 	// QueueManifests lets a log of queued writes say that its list of services is whole.
 	QueueManifests = Feature{since: 5}
+	// RollCalls lets a catalog that has restarted wait for most nodes to say that it has lost nothing.
+	RollCalls = Feature{since: 5}
 )

@@ -356,7 +356,12 @@ func (c *Catalog) load(s *session) error {
 	} else if err != nil {
 		return err
 	}
-	if holds, ends, err := c.reached.holdsAt(ctx, s.client); err != nil {
+	err := c.learnStart(ctx, s.client)
+	if err != nil {
+		return err
+	}
+	holds, ends, err := c.reached.holdsAt(ctx, s.client)
+	if err != nil {
 		return err
 	} else if holds {
 		if ends {
@@ -440,6 +445,9 @@ func (c *Catalog) markIfWhole() {
 		return
 	}
 	c.olderCache.Store(nil)
+	if c.awaitsRollCall() { // A new disk must not pass for one that was kept.
+		return
+	}
 	if !c.whole.Swap(true) {
 		if c.config.Founding {
 			c.config.Founded()
@@ -473,7 +481,7 @@ func (c *Catalog) loadPage(
 
 func (c *Catalog) take(record *mvccpb.KeyValue) {
 	key, isRecord := strings.CutPrefix(string(record.Key), recordsPrefix)
-	if !isRecord || string(record.Key) == StartKey {
+	if !isRecord {
 		return
 	}
 	if news, err := c.decode(key, record.Value); err != nil {
@@ -513,6 +521,9 @@ func (c *Catalog) do(caller context.Context, op func(context.Context, *clientv3.
 			return conflictf("the catalog cannot store so large a change: %v", err)
 		}
 		if errors.Is(err, ErrSealed) {
+			if awaited, isOn := c.RollCall(); isOn {
+				return awaited
+			}
 			seal, _ := c.Seal()
 			return seal
 		}

@@ -215,7 +215,7 @@ func (c *Catalog) keepMerging(s *session) {
 	var said string
 	for s.ctx.Err() == nil {
 		changed := c.NodesChanged()
-		err := errors.Join(c.stayRegistered(s), c.sealIfBehind(s), c.mergeIfSealed(s))
+		err := errors.Join(c.stayRegistered(s), c.sealIfBehind(s), c.mergeIfSealed(s), c.answerRollCall(s))
 		if err != nil {
 			changed = nil
 		} else if seal, sealed := c.Seal(); sealed {

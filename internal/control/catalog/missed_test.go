@@ -54,7 +54,9 @@ func TestAnEndingFromAnOldRecordForgetsNoHostThatItMissed(t *testing.T) {
 func restoreBehind(t *testing.T) (a *catalog.Catalog, startB func(), service id.Service) {
 	cluster, behind, ahead, service := pair(t)
 	restore := cluster.AnnouncedSnapshot()
+	visit(t, behind) // for the roll call, since the snapshot took a restart
 	b, stop := follow(t, ahead)
+	awaitOpen(t, b)
 	publish(t, b, service, 2, "brief.example")
 	stop()
 	restore()

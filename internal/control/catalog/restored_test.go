@@ -27,7 +27,9 @@ func visit(t *testing.T, config catalog.Config) (listed bool) {
 	defer testkit.Run(t, c.Run)()
 	await(t, "the node is judged", func() bool {
 		seal, _ := c.Seal()
-		return len(refused) > 0 || c.Connected() && !slices.Contains(seal.Awaited, config.Self.Name)
+		call, _ := c.RollCall()
+		isAwaited := slices.Contains(slices.Concat(seal.Awaited, call.Awaited), config.Self.Name)
+		return len(refused) > 0 || c.Connected() && !isAwaited
 	})
 	return len(refused) == 0
 }

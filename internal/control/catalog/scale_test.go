@@ -27,6 +27,11 @@ func TestAMirrorMissesNothingAcrossARestartOrARebuildOfEtcd(t *testing.T) {
 		}
 		cluster.Start(0)
 		b, stop := follow(t, cluster.Config(node("b")))
+		if !rebuilt {
+			awaitRollCall(t, b, "a")
+			_, _, err := b.Unseal(t.Context())
+			check(t, err)
+		}
 		var names []string
 		for i := range 10 * (round + 1) { // so that a rebuilt etcd passes the mirror's revision
 			names = append(names, deploy(t, b, declare(fmt.Sprintf("till-%d-%d", round, i))).ID.Name)

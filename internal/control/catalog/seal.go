@@ -49,11 +49,17 @@ type Seal struct {
 	Awaited []id.Node
 	// NodesUnknown is set until a node with a whole mirror has done so. Any number of others may be missing.
 	NodesUnknown bool
+	// HasOnlyRestarted is set for a roll call, which needs only some of those nodes.
+	HasOnlyRestarted bool
 }
 
 func (s Seal) Error() string {
 	const sealed = "the catalog has been rebuilt or restored, and is sealed until "
 	switch {
+	case s.HasOnlyRestarted:
+		return fmt.Sprintf("the catalog has restarted, and gives out and denies no name until most nodes have confirmed "+
+			"that it has lost nothing. These have not: %v. Start some of them, or run `driftwell catalog unseal` "+
+			"if you know that it was not restored", s.Awaited)
 	case len(s.Awaited) > 0:
 		return fmt.Sprintf(sealed+"these nodes have told it what they know: %v. Start them, "+
 			"and run `driftwell node revoke NODE` for any that is gone for good", s.Awaited)
@@ -76,11 +82,15 @@ type sealState struct {
 	// revision is when the catalog was last sealed or opened, or zero if etcd has no such key.
 	revision int64
 	answers  map[id.Node]*mvccpb.KeyValue
+	rollCall rollCall
 }
 
-func isSealKey(key []byte) bool { return strings.HasPrefix(string(key), sealPrefix) }
+func isSealKey(key []byte) bool {
+	return strings.HasPrefix(string(key), sealPrefix) || string(key) == StartKey
+}
 
 func (s *sealState) take(stored *mvccpb.KeyValue) {
+	s.rollCall.take(stored)
 	if node, isAnswer := strings.CutPrefix(string(stored.Key), answersPrefix); isAnswer {
 		if s.answers == nil {
 			s.answers = map[id.Node]*mvccpb.KeyValue{}
@@ -155,7 +165,7 @@ func (c *Catalog) Unseal(ctx context.Context) (seal Seal, sealed bool, err error
 	}
 	seal, sealed, revision := c.sealAt()
 	if !sealed {
-		return Seal{}, false, nil
+		return c.waiveRollCall(ctx)
 	}
 	err = c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		return c.setSeal(ctx, kv, revision, stateOpen)
@@ -223,10 +233,7 @@ func (c *Catalog) takesClusterForNew() bool { return c.config.Founding && len(c.
 
 // answerSeal tells a sealed catalog that it has all that this mirror does.
 func (c *Catalog) answerSeal(ctx context.Context, kv *clientv3.Client, revision int64) error {
-	answer := answerPartial
-	if c.whole.Load() || c.config.Founding { // Of a new cluster there is nothing to know.
-		answer = answerWhole
-	}
+	answer := c.answer()
 	// What the mirror has given up for the catalog's later records must not come back at a restart.
 	c.Flush()
 	if err := c.publishRevocations(ctx, kv); err != nil {
@@ -235,4 +242,11 @@ func (c *Catalog) answerSeal(ctx context.Context, kv *clientv3.Client, revision 
 	unchanged := clientv3.Compare(clientv3.ModRevision(SealKey), "=", revision)
 	_, err := kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(answersPrefix+string(c.config.Self.Name), answer)).Commit()
 	return err
+}
+
+func (c *Catalog) answer() string {
+	if c.whole.Load() || c.config.Founding { // Of a new cluster there is nothing to know.
+		return answerWhole
+	}
+	return answerPartial
 }

@@ -88,24 +88,6 @@ func TestARebuiltCatalogTakesADeployWhileANodeIsDown(t *testing.T) {
 	check(t, err)
 }
 
-func TestACatalogThatIsRestoredWithoutNoticeDeniesNoLaterService(t *testing.T) {
-	t.Parallel()
-	if testkit.KnownBug(t, "the later service is denied") {
-		return
-	}
-	cluster, aConfig, bConfig, _ := pair(t)
-	restore := cluster.Snapshot()
-	b, stop := follow(t, bConfig)
-	deploy(t, b, declare("till"))
-	stop()
-	restore()
-	a, _ := follow(t, aConfig)
-	awaitOpen(t, a)
-	if _, err := a.Lookup("till"); errors.Is(err, catalog.ErrUnknownService) {
-		t.Error("the later service is denied")
-	}
-}
-
 func TestASealedCatalogServesWhatItHasAndCreatesEndsAndDeniesNothing(t *testing.T) {
 	t.Parallel()
 	cluster, aConfig, bConfig, shop := pair(t)
@@ -228,6 +210,7 @@ func TestARestoredCatalogIsSealedByAnOperatorOrByANodeThatKnowsMore(t *testing.T
 				snapshot = cluster.AnnouncedSnapshot
 			}
 			restore := snapshot()
+			visit(t, aConfig) // for the roll call, since that took a restart
 			b, stop := follow(t, bConfig)
 			deploy(t, b, declare("till"))
 			stop()

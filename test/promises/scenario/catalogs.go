@@ -55,7 +55,7 @@ func (s *Stage) sealWithout(absent string, lose func() error) {
 
 	s.Cut(rest, []string{cluster.Catalog, absent})
 	hermit := s.specFile(map[string]any{"name": name, "f": 0, "sites": []string{site}, "hosts": []string{host}})
-	s.Must(s.Poll(recoveryBound, func() error { return s.Operate("deploy", hermit, "--trust", absent) }))
+	s.Must(s.Poll(recoveryBound, func() error { return servesUnheard(s.Operate("deploy", hermit, "--trust", absent)) }))
 	if a := s.askOf(name, "POST", "/write", fmt.Sprintf(`{"Write": %q}`, write), absent); a.Status != 200 {
 		s.Must(fmt.Errorf("(%v) %s", a, a.Body))
 	}
@@ -113,4 +113,12 @@ func (s *Stage) sealWithout(absent string, lose func() error) {
 
 func namesSeal(err error, absent string) bool {
 	return strings.Contains(err.Error(), "sealed") && strings.Contains(err.Error(), absent)
+}
+
+// servesUnheard passes over the error of a first deploy that serves, though most nodes have not heard of it.
+func servesUnheard(err error) error {
+	if err != nil && strings.Contains(err.Error(), "is serving, but most nodes have not heard") {
+		return nil
+	}
+	return err
 }

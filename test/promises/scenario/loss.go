@@ -299,7 +299,7 @@ func nameTwice(s *Stage) {
 	denial := s.askOf(serviceName, "GET", "/read/linearizable", "", "d-1")
 	s.Claim(sealHolds, denial.Status == 503, "a service whose nodes are down gives %v", denial)
 	s.Must(s.Operate("catalog", "unseal", "--yes"))
-	s.Must(s.Poll(20*time.Second, deploy))
+	s.Must(s.Poll(20*time.Second, func() error { return servesUnheard(deploy()) }))
 	order, mark := marked()
 	a := s.askOf(serviceName, "POST", "/write", fmt.Sprintf(`{"Write": "second", "Padding": %q}`, order.Padding), "d-1")
 	if s.Wait(2 * time.Second); a.Status != 200 || !s.hasMark(mark, present...) {
