@@ -11,3 +11,11 @@
 **Cost.** A node keeps half as many waiting HTTP/2 connections before it closes some.
 
 **Tests.** `TestAnHTTP2ConnectionTakesNoMoreMemoryThanItCountsAs`.
+
+**A second fix.** The first had doubled the test's limit along with the count. The limit is 40 KiB again. Of about 60 KiB, 16 were the framer's buffer, 13 TLS's, and about 20 two stacks. Neither buffer ever shrinks.
+A connection now gives TLS's back between frames, and skips large frames that HTTP/2 ignores (`node/port/lean.go`). It then took 28 to 34 KiB in five runs. It counts double while it waits for a large record, and for good once a frame has grown the other buffer
+(`TestAnHTTP2ConnectionCountsDoubleOnceItsBuffersHaveGrown`). So a connection that uploads still takes about 60 KiB, and is counted so.
+
+We first cut every frame into pieces of 4 KiB, which kept all connections at about 33 KiB. An upload then ran at 51, 66 and 141 MiB/s, against 126 to 158, on a very busy machine. That was dropped.
+
+**Its cost.** It relies on two things that Go does not promise: two fields of `tls.Conn`, and net/http's hook for HTTP/2 without TLS. If either goes, connections count double as before, and the test fails. The server now sends its settings only after the client's preface.

@@ -15,7 +15,7 @@ import (
 const (
 	// headGrowth is how many times its length a head of tiny fields takes when it is parsed.
 	headGrowth = 20
-	// http2Places is what an HTTP/2 connection takes more than another, in its buffers, tables and second goroutine.
+	// http2Places is what an HTTP/2 connection takes more than another, once its buffers have grown. See [leanConn].
 	http2Places = 1
 	// maxTrailers is how many trailers a request may announce. The server keeps a map of their names.
 	maxTrailers = 32
@@ -117,6 +117,8 @@ type tally struct {
 	// hasBegun is set once a TLS connection has been active, and extraPlaces is what its protocol adds to its weight.
 	hasBegun    atomic.Bool
 	extraPlaces atomic.Int64
+	// isLean is set if it is read through a [leanConn].
+	isLean atomic.Bool
 }
 
 type countedKey struct{}
@@ -149,7 +151,19 @@ func (c *tally) setHeadBytes(bytes int64) {
 
 func (c *tally) noteProtocol(protocol string) {
 	if protocol == "h2" {
-		c.extraPlaces.Store(http2Places)
+		c.setExtraPlaces(http2Places)
+	}
+}
+
+// noteBuffer is told how much room TLS has made for a read.
+func (c *tally) noteBuffer(bytes int) {
+	if bytes > leanBytes && c.isLean.Load() {
+		c.setExtraPlaces(http2Places)
+	}
+}
+
+func (c *tally) setExtraPlaces(places int64) {
+	if c.extraPlaces.Swap(places) != places {
 		c.weigh(c.headBytes.Load())
 	}
 }

@@ -42,6 +42,7 @@ func MaxClients() (int, error) {
 // Whatever a connection is doing, it counts as waiting for its client, unless a handler has said
 // otherwise with [fair.Place.BeginServing]. So no path through the server needs a deadline to keep the port open.
 func LimitClients(server *http.Server, listener net.Listener, limits Limits) net.Listener {
+	serveLeanly(server)
 	return &limitedListener{TCPListener: listener.(*net.TCPListener), limiter: newLimiter(server, limits)}
 }
 
@@ -111,6 +112,7 @@ func (c *countedConn) belongTo(address net.Addr) {
 func (c *countedConn) RemoteAddr() net.Addr { return c.origin.RemoteAddr() }
 
 func (c *countedConn) Read(p []byte) (int, error) {
+	c.noteBuffer(len(p))
 	n, err := c.origin.Read(p)
 	c.countRead(n)
 	return n, err

@@ -54,7 +54,7 @@ func newLimited(t *testing.T, secure bool, limits Limits) *crowded {
 		case "/weight":
 			w.Header().Set("Weight", fmt.Sprint(fair.PlaceOf(r.Context()).Weight()))
 		case "/connection":
-			w.Header().Set("Weight", fmt.Sprint(connOf(r).place.Weight()))
+			w.Header().Set("Extra", fmt.Sprint(connOf(r).extraPlaces.Load()))
 		case "/upload":
 			_, _ = io.Copy(io.Discard, r.Body)
 		case "/endless":
