@@ -123,7 +123,8 @@ func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	trusted := g.trustedMembers()
 	settings := c.settings(trusted, token)
 	var up uptime
-	settings.GRPCAdditionalServerOptions = append(g.options(c.Dir), grpc.ChainUnaryInterceptor(up.report))
+	start := startMark{newFirstTask()}
+	settings.GRPCAdditionalServerOptions = append(g.options(c.Dir, start), grpc.ChainUnaryInterceptor(up.report))
 	var least slog.LevelVar
 	least.Set(slog.LevelError)
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), &least).WithOptions(zap.WithPanicHook(explainer{c})))
@@ -155,7 +156,9 @@ func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	defer cancel()
 	background.Go(func() { g.follow(ctx, store) })
 	background.Go(func() { enrol.KeepRenewed(ctx, c.Credentials, c.askSigners(store), c.Logger) })
-	background.Go(func() { up.follow(ctx, func() bool { return member.Server.Leader() != 0 }) })
+	hasLeader := func() bool { return member.Server.Leader() != 0 }
+	background.Go(func() { up.follow(ctx, hasLeader) })
+	background.Go(func() { start.storeSoon(ctx, store, hasLeader) })
 	background.Go(func() { c.keepSpace(ctx, member.Server) })
 	superseded := make(chan struct{})
 	background.Go(func() {

@@ -100,9 +100,10 @@ func (g *guard) take(record *mvccpb.KeyValue) {
 	}
 }
 
-func (g *guard) options(dir string) []grpc.ServerOption {
+func (g *guard) options(dir string, start startMark) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(g.guardCall, sealIfRestored(dir), markStart()), grpc.ChainStreamInterceptor(g.guardStream),
+		grpc.ChainUnaryInterceptor(g.guardCall, sealIfRestored(dir), start.interceptor()),
+		grpc.ChainStreamInterceptor(g.guardStream),
 	}
 }
 

@@ -52,6 +52,13 @@ func (s *Stage) sealWithout(absent string, lose func() error) {
 	s.Strike("kill", cluster.Catalog)
 	s.Must(s.SaveCatalog())
 	s.Recover()
+	s.Wait(2 * time.Second) // for the last of its members to start
+	s.Must(s.Poll(recoveryBound, func() error {
+		if a := s.askOf(name, "GET", "/log", "", absent); a.Status != 404 {
+			return fmt.Errorf("the catalog still waits for most nodes: (%v)", a)
+		}
+		return nil
+	}))
 
 	s.Cut(rest, []string{cluster.Catalog, absent})
 	hermit := s.specFile(map[string]any{"name": name, "f": 0, "sites": []string{site}, "hosts": []string{host}})
