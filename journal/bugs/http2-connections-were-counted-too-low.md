@@ -13,7 +13,7 @@
 **Tests.** `TestAnHTTP2ConnectionTakesNoMoreMemoryThanItCountsAs`.
 
 **A second fix.** The first had doubled the test's limit along with the count. The limit is 40 KiB again. Of about 60 KiB, 16 were the framer's buffer, 13 TLS's, and about 20 two stacks. Neither buffer ever shrinks.
-A connection now gives TLS's back between frames, and skips large frames that HTTP/2 ignores (`node/port/lean.go`). It then took 28 to 34 KiB in five runs. It counts double while it waits for a large record, and for good once a frame has grown the other buffer
+A connection now gives TLS's back between frames, and skips large frames that HTTP/2 ignores (`node/port/lean.go`). At a port like the gateway's it then took 26 or 27 KiB in eight runs, against 52 to 55, and 35 to 37 under the race detector. The admin port makes its handshakes on the connection's own stack, and took 28 to 34. It counts double while it waits for a large record, and for good once a frame has grown the other buffer
 (`TestAnHTTP2ConnectionCountsDoubleOnceItsBuffersHaveGrown`). So a connection that uploads still takes about 60 KiB, and is counted so.
 
 We first cut every frame into pieces of 4 KiB, which kept all connections at about 33 KiB. An upload then ran at 51, 66 and 141 MiB/s, against 126 to 158, on a very busy machine. That was dropped.

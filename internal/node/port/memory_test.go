@@ -2,19 +2,37 @@ package port
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"slices"
 	"strconv"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"golang.org/x/net/http2"
 
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
+
+// likeAGateway returns a port for HTTPS that makes its handshakes in [Divert].
+func likeAGateway(t *testing.T, limits Limits) *crowded {
+	server := &http.Server{Handler: http.NotFoundHandler(), TLSConfig: newCrowded(t, true).TLS.Clone()}
+	limited := LimitClients(server, testkit.Must(net.Listen("tcp", "127.0.0.1:0")), limits)
+	none := Diversion{HandshakeTimeout: time.Minute, Wants: func(string) bool { return false }}
+	listener := Divert(limited, server.TLSConfig.Clone(), none)
+	testkit.Run(t, func(ctx context.Context) {
+		context.AfterFunc(ctx, func() { _ = server.Close() })
+		_ = server.Serve(listener) // It ends only by being closed.
+	})
+	return &crowded{Server: &httptest.Server{Listener: listener}, t: t}
+}
 
 func TestAnHTTP2ConnectionTakesNoMoreMemoryThanItCountsAs(t *testing.T) {
 	inUse := func() int {
@@ -25,8 +43,7 @@ func TestAnHTTP2ConnectionTakesNoMoreMemoryThanItCountsAs(t *testing.T) {
 		return int(stats.HeapAlloc + stats.StackInuse)
 	}
 	const connections, unknownFrame = 100, 0xf0
-	c := newLimited(t, true, Limits{Connections: 2 * connections, MemoryBytes: 1 << 30})
-	check(t, testkit.Must(c.Client().Get(c.URL)).Body.Close()) // for all that is set up only once
+	c := likeAGateway(t, Limits{Connections: 2 * connections, MemoryBytes: 1 << 30})
 	before := inUse()
 	for range connections {
 		frames := c.frames()

@@ -61,8 +61,10 @@ func (s *Stage) sealWithout(absent string, lose func() error) {
 	}))
 
 	s.Cut(rest, []string{cluster.Catalog, absent})
-	hermit := s.specFile(map[string]any{"name": name, "f": 0, "sites": []string{site}, "hosts": []string{host}})
-	s.Must(s.Poll(recoveryBound, func() error { return servesUnheard(s.Operate("deploy", hermit, "--trust", absent)) }))
+	hermit := s.specFile(map[string]any{"name": name, "f": 0, "placement": "manual", "hosts": []string{host}})
+	s.Must(s.Poll(recoveryBound, func() error {
+		return servesUnheard(s.Operate("deploy", hermit, "--primary", site, "--trust", absent))
+	}))
 	if a := s.askOf(name, "POST", "/write", fmt.Sprintf(`{"Write": %q}`, write), absent); a.Status != 200 {
 		s.Must(fmt.Errorf("(%v) %s", a, a.Body))
 	}
