@@ -55,7 +55,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **A key does not outlast redirects that return to a URL [by way of a read](bugs/a-chain-of-redirects-that-returned-looped.md):** `TestAChainOfRedirectsMayReturnToAURLByWayOfARead`.
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
-  `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).
+  `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). One name for all tokens gave a wrong answer.
 - A listen queue's first overflow [can still leave a write in doubt](bugs/a-full-listen-queue-left-a-write-in-doubt.md): `TestAHandshakeThatLosesAQueuesFirstOverflowIsBegunAgain`.
 
 ### Disks

@@ -22,6 +22,17 @@ A gateway cannot tell such a request from the only one of a browser that has bee
 We tried that, with a ceiling at every 256th version. That test passed, but only 3 reads were near in `TestABrowserNeverReadsLessThanItHasSeen`, and a site that was cut off refused a browser's.
 Requests without any session cookie are counted anew every 2 s.
 
+Three more cures were tried. Each made that test pass, and none was kept.
+
+| Attempt | What other tests showed |
+|---|---|
+| One name for every token | A wrong answer: in `TestABrowserNeverReadsLessThanItHasSeen`, a browser that had seen version 8 was shown 7. |
+| Four names of their own in a burst, not 16 | Only 191 of its reads were near at one seed, where it demands 200. More gateways would still fill the browser. |
+| One such name | 121 to 181 were near at three seeds. |
+
+Not built: let cookies name the few gateways that may give a browser names of their own. Any other would set one shared cookie, which sends reads to the primary until a read has acknowledged its value, as is done for streams' marks.
+That bounds the cookies, but a site with many gateways behind one address would lose its near reads.
+
 **Cost.** After a burst, that browser's reads go to the primary for as many versions as the burst spanned, at most. A backup holds one more key, and a service's record one more field.
 
 **Tests.** `TestSessionCookiesDoNotCostABrowserTheAppsOwn`, `TestABurstLeavesFewCookiesAndSetsNoBrowserBack`, `TestAForeignSessionCookieDoesNotLockABrowserOut`,
