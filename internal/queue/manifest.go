@@ -158,7 +158,7 @@ func (q *Queue) purgeAside(service id.Service) (err error) {
 		switch {
 		case !r.isWhole || !slices.Contains(r.services, service):
 		case slices.ContainsFunc(r.services, isNeeded):
-			stays := fmt.Errorf("some stay in %s, which is damaged and has other services' too; remove it to erase all", dir)
+			stays := fmt.Errorf("some stay in %s, which is damaged and has other services' too; remove it by hand", dir)
 			err = errors.Join(err, stays, createEmpty(q.cfg.FS, dir, purgedPrefix+service.String()))
 		default:
 			err = errors.Join(err, wal.Discard(q.cfg.FS, dir))

@@ -156,7 +156,8 @@ func (f *frameFilter) beginFrame() error {
 	}
 	length, kind := int(f.header[0])<<16|int(f.header[1])<<8|int(f.header[2]), http2.FrameType(f.header[3])
 	isIgnored := kind > http2.FrameContinuation && kind != http2.FramePriorityUpdate
-	switch f.unread = f.header[:]; {
+	f.unread = f.header[:]
+	switch {
 	case length <= leanBytes:
 		f.payloadBytes = length
 	case isIgnored && length <= maxFrameBytes: // The server still sees where it came, which may be an error.

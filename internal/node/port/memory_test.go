@@ -93,7 +93,7 @@ func FuzzAFrameFilterChangesOnlyWhatIsIgnored(f *testing.F) {
 			if header.Type > http2.FrameContinuation && header.Type != http2.FramePriorityUpdate {
 				header.Length, payload = 0, nil
 			}
-			all = append(all, fmt.Sprint(header, payload))
+			all = append(all, fmt.Sprint(header, string(payload)))
 		}
 	}
 	f.Fuzz(func(t *testing.T, sent []byte) {
