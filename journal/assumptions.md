@@ -46,7 +46,7 @@ Two proofs had covered too much. Former members must serve, but need not be eras
 |---|---|---|
 | A rebuilt catalog waits for a node that is down | It holds for giving out or denying a name or a host: only that node may know its holder. For a deploy that claims nothing new, and for a certificate, it is a trade for one simple rule, and no proof. | `TestARebuiltCatalogTakesADeployWhileANodeIsDown` |
 | A restored service stops at its old tombstone | It holds for the two records alone. A deletion that a restore undid, and one that came after a restore and missed a machine, both give a live record beside a tombstone of another history. One must serve, and the other must not. Counting the members' logs told some cases apart, so beyond the records it is a trade. | `TestAServiceThatWasRestoredOutlivesItsOldTombstoneByItself` |
-| A catalog that is restored without notice is believed | It holds if a catalog that has only restarted must deploy with a node down, since the reachable disks are the same in both. To seal at every restart [cured it at that price](bugs/a-catalog-that-is-restored-without-notice.md). | `TestACatalogThatIsRestoredWithoutNoticeDeniesNoLaterService` |
+| A catalog that is restored without notice is believed | It holds if a catalog that has only restarted must deploy with a node down, since the reachable disks are the same in both. To seal at every restart cured it at that price. [A roll call of most nodes](bugs/a-catalog-that-is-restored-without-notice.md) has since cured it for less. | `TestACatalogThatIsRestoredWithoutNoticeDeniesNoLaterService` |
 | A host that two records claim gets 503 | It does not hold. The records cannot settle it, since an older service can take a host from a newer one. But a peer may have the record that gave the host up, and [is now asked for it](bugs/a-stale-record-held-up-a-host.md). The argument holds where none has. | `TestAHostIsServedThoughAStaleRecordClaimsIt` |
 
 **A third look, at responses without a length and at the queue,** by reading and by the same rule.
@@ -56,9 +56,9 @@ Two proofs had covered too much. Former members must serve, but need not be eras
 | A response that was given up, relayed, or closed by a living child | It holds. A whole response has the same calls and bytes, and apps such as `php -S` must be served. | |
 | A killed worker without BPF | It does not hold. The kernel knows of the death, and three costly attempts are no proof. | `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF` |
 | A write expires early after a stopped clock | It holds for a gateway that is cut off. That sees just what it would after a short cut, in which it must take writes. | |
-| It does after a recovery or a restore | It holds only because a write carries one stamp. One that also named an earlier milestone could be worth that, if the recovered ledger has it. That changes three formats. [A form without those](stamps.md#a-second-stamp) did not suffice. | `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp` |
+| It does after a recovery or a restore | It holds only because a write carries one stamp. One that also named an earlier milestone could be worth that, if the recovered ledger has it. That changes three formats. A form without those did not suffice. [It has since been built](stamps.md#a-second-stamp). | `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp` |
 | A bad sector keeps a deleted service's writes | It holds only for that sector. Readable records beside it have a known owner. They could be overwritten, but one in the last frame would make a neighbour's records there look torn, and the disk is failing. [An attempt](bugs/nobody-was-told-of-a-log-that-was-set-aside.md) showed that. | `TestADeletionErasesQueuedWritesBesideASectorThatStillFails` |
-| It makes every unknown `Location` get 503 | It holds only for services that are older than the damage. Nothing records which those are, and a wrong guess would say that a write will never run. | `TestALogThatWasSetAsideCastsNoDoubtOnALaterService` |
+| It makes every unknown `Location` get 503 | It holds only for services that are older than the damage. A wrong guess would say that a write will never run. [A manifest now records which those are](bugs/nobody-was-told-of-a-log-that-was-set-aside.md). | `TestALogThatWasSetAsideCastsNoDoubtOnALaterService` |
 
 Those four are expected failures. So is `TestSitesThatAreLongCutOffTakeAndDeliverAFreshWrite`, which makes the demand that `queue-expiry` made before [stamps](stamps.md).
 

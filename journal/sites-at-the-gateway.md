@@ -25,4 +25,4 @@ A gateway whose record is old learns the new spec from the first member that it 
 Nothing here was timed.
 
 **Tests.** `TestAGatewayOutsideAServicesSitesTakesNoneOfItsRequests`, `TestAGatewayWithAnOldRecordPassesOnNoResponseAtASiteThatWasGivenUp`, `TestOnlyGatewaysWithinAServicesSitesAreNamed`,
-`TestAPublicPortIsOpenOnlyWithinItsServicesSites`, `TestADeployReturnsOnlyOnceMembersHaveLeftTheSitesThatItGivesUp`, `TestADeployNamesTheNodesThatMayStillServeThePublic`.
+`TestAPublicPortIsOpenOnlyWithinItsServicesSites`, `TestADeployReturnsOnlyOnceMembersHaveLeftTheSitesThatItGivesUp`, `TestADeployNamesTheNodesThatMayStillServeThePublic`, `TestADeployTakesEveryInstanceOutOfASiteThatItGivesUp`.
