@@ -71,7 +71,7 @@ func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
 		note(cmd, "%s is ready as release %d, with its primary at %s. It is private, so no gateway serves it.",
 			deployed.Name, deployed.Release, deployed.Primary.Site)
 	} else {
-		note(cmd, "%s is ready as release %d, with its primary at %s. Gateways serve it as %s.",
+		note(cmd, "%s is ready as release %d, with its primary at %s. Every gateway serves it as %s.",
 			deployed.Name, deployed.Release, deployed.Primary.Site, strings.Join(deployed.Hosts, " and "))
 	}
 	if deployed.Instances && !id.IsInstance(deployed.Name) {

@@ -87,7 +87,7 @@ type filling struct {
 func (v *clientRequest) newFilling(req *exchange.Request) (filling, bool) {
 	switch {
 	case req.Write, !cache.IsPlainGet(v.r):
-	case !v.isStatic && !v.svc.Spec.AllowsSite(v.cfg.Site): // Only its tenant is served here.
+	case !v.isStatic && !v.svc.Spec.AllowsSite(v.cfg.Site):
 	case v.svc.Spec.HasInstances(): // No gateway is told when an instance takes another release.
 	case v.svc.isLearned: // Until the catalog has a release, a group that is restored can use its number again.
 	default:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -76,6 +75,7 @@ func TestWhichResponsesAreServedAgain(t *testing.T) {
 		"an error":              {response: public, status: 500},
 		"a reload":              {response: public, second: "Cache-Control|max-age=0"},
 		"a range":               {response: public, second: "Range|bytes=0-0"},
+		"outside its sites":     {response: public, spec: "sites: [a, b, c]"},
 
 		"one login's":             {response: fresh, first: "Cookie|user=ada"},
 		"one login's, to share":   {response: "Cache-Control|s-maxage=60", first: "Cookie|user=ada"},
@@ -114,17 +114,6 @@ func TestWhichResponsesAreServedAgain(t *testing.T) {
 		if isHit(response) != c.hit || response.StatusCode != s.status || (len(s.attempts) == 1) != c.hit {
 			t.Errorf("%s: got %d %v, after %d attempts", name, response.StatusCode, response.Header, len(s.attempts))
 		}
-	}
-}
-
-func TestNoResponseIsKeptOutsideAServicesSites(t *testing.T) {
-	s := newShelfWorld(t, "sites: [a, b, c]", "Cache-Control", "public, max-age=60")
-	asTenant := s.ForTenant(func() (Service, error) { return s.svc, nil })
-	for range 2 {
-		asTenant.ServeHTTP(httptest.NewRecorder(), request(http.MethodGet, "/eventual", ""))
-	}
-	if len(s.attempts) != 2 {
-		t.Errorf("two reads made %d attempts", len(s.attempts))
 	}
 }
 

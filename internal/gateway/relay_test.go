@@ -100,10 +100,10 @@ func TestAMemberThatIsCutOffFromTheOthersGoesThroughAnyNode(t *testing.T) {
 
 func TestNoDetourLeavesAServicesSites(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		w := newWorld(t, func(cfg *Config) { cfg.Site = "a" })
+		w := newWorld(t)
 		w.redeploy("sites: [a, b, c]\n")
 		w.down = map[id.Node]bool{"a": true, "b": true, "c": true}
-		w.sites = map[id.Node]id.Site{"self": "a", "a": "a", "b": "b", "c": "c", "abroad": "d"}
+		w.sites = map[id.Node]id.Site{"self": "", "a": "a", "b": "b", "c": "c", "abroad": "d"}
 		w.set("abroad", primaryAt("a", 1))
 		expect(t, w.do(request("POST", "/", "x")), 503, codeUnavailable)
 	})

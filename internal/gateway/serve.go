@@ -42,7 +42,7 @@ func (v *clientRequest) begin() *problem {
 		v.session = readSession(v.svc, v.r, undone.list()...)
 	}
 	v.session.secure = v.cfg.Proxies.isSecure(v.r)
-	return cmp.Or(v.cfg.misdirected(v.svc, v.w, v.r), v.session.problem(), unsupported(v.r))
+	return cmp.Or(v.session.problem(), unsupported(v.r))
 }
 
 // serve relays the app's answer, or returns the problem to give instead.
@@ -169,8 +169,7 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 			return answer, p
 		}
 		v.svc = v.state.newestRules.update(v.svc)
-		p = cmp.Or(v.cfg.misdirected(v.svc, v.w, v.r), v.readJar())
-		if p != nil {
+		if p = v.readJar(); p != nil {
 			return nil, p
 		}
 		if req, p = v.newRequest(v.svc.Router.Route(v.r)); p != nil {

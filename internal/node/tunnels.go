@@ -121,8 +121,7 @@ func (n *node) divertTLS(ctx context.Context, server *http.Server, limited net.L
 }
 
 func (n *node) servePublic(ctx context.Context, conn net.Conn, find tunnel.Finder) {
-	err := n.tunnels.Serve(ctx, stream.Socket(conn), port.BeginRaw(conn), targets.Within(n.Site, find))
-	if err != nil {
+	if err := n.tunnels.Serve(ctx, stream.Socket(conn), port.BeginRaw(conn), find); err != nil {
 		n.Logger.Debug("a connection was reset", "address", conn.LocalAddr(), "error", err)
 	}
 }

@@ -37,7 +37,7 @@ type Target struct {
 	Port    spec.Port
 	// Public is as in a [Request].
 	Public bool
-	// Sites, unless empty, are the only ones at which a public connection may enter.
+	// Sites, unless empty, are those to which the service of a public port is confined.
 	Sites []id.Site
 	// ThroughGateway is set for the HTTP port, whose requests must pass the ledger as any others do.
 	ThroughGateway bool

@@ -57,8 +57,8 @@ func TestANameThatIsDeployedTwiceWaitsForAnOperator(t *testing.T) {
 		t.Run(chosen, func(t *testing.T) {
 			t.Parallel()
 			c, ctx := opsUp(t), t.Context()
-			alone := opsSpec(rig.Spec{"f": 0})
-			s, atParis := c.Deploy(alone, "--primary", "london"), deployArgs(c, alone, "--primary", "paris")
+			at := func(site string) rig.Spec { return opsSpec(rig.Spec{"f": 0, "sites": []string{site}}) }
+			s := c.Deploy(at("london"))
 			opsNote(s, "london-1", "london-1")
 			c.Must(c.PowerOff(ctx, "london-1"))
 			c.Must(c.Wipe(ctx, "paris-1"))
@@ -66,10 +66,10 @@ func TestANameThatIsDeployedTwiceWaitsForAnOperator(t *testing.T) {
 			opsWithCatalogDown(c, os.RemoveAll)
 			c.Must(c.Start(ctx, "paris-1"))
 			c.Must(c.Start(ctx, "rome-1"))
-			expectFailure(c.At("paris-1"), atParis, "sealed", "driftwell catalog unseal")
+			expectFailure(c.At("paris-1"), deployArgs(c, at("paris")), "sealed", "driftwell catalog unseal")
 			s.Expect("503 unavailable", "paris-1", "GET /notes", "")
 			c.At("paris-1").Run("catalog", "unseal", "--yes")
-			c.Eventually("a deploy", func() error { _, err := c.At("paris-1").Try(atParis...); return err })
+			c.Eventually("a deploy", func() error { _, err := c.At("paris-1").Try(deployArgs(c, at("paris"))...); return err })
 			opsNote(s, "paris-1", "paris-1")
 
 			c.Must(c.Start(ctx, "london-1"))
@@ -248,7 +248,7 @@ func TestARevokedTokenStaysRevokedAfterTheCatalogIsRestored(t *testing.T) {
 func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	c, ctx := opsUp(t, "oslo"), t.Context()
-	s := c.DeployWithin(opsEurope, opsSpec(nil), "--primary", "london")
+	s := c.Deploy(opsSpec(rig.Spec{"sites": opsEurope}), "--primary", "london")
 	c.Run("node", "drain", "oslo-1")
 	var notes []string
 	expectService := func(note, at string) {
@@ -304,12 +304,12 @@ func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 func TestTheCatalogIsRestoredAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	c, ctx := opsUp(t), t.Context()
-	deployAt := func(name, site string) *rig.Service {
-		return c.Deploy(opsSpec(rig.Spec{"name": name, "f": 0}), "--primary", site)
+	at := func(name, site string) rig.Spec {
+		return opsSpec(rig.Spec{"name": name, "f": 0, "sites": []string{site}})
 	}
-	earlier := deployAt("earlier", "london")
+	earlier := c.Deploy(at("earlier", "london"))
 	saveCatalog(c)
-	later := deployAt("later", "rome")
+	later := c.Deploy(at("later", "rome"))
 	opsNote(later, "rome-1", "saved")
 	faults.Together(c, c.PowerOff, "rome-1", devcluster.Catalog)
 	faults.Together(c, c.Wipe, "london-1", "paris-1")

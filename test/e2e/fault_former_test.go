@@ -285,7 +285,7 @@ func TestTwoGroupsBothStopUntilAnOperatorChooses(t *testing.T) {
 func TestMachinesAreRestoredAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d"))
-	s := c.DeployWithin([]string{"a", "b", "c"}, rig.Quaystall(), "--primary", "a")
+	s := c.Deploy(rig.Quaystall().With(rig.Spec{"placement": "manual", "sites": []string{"a", "b", "c"}}), "--primary", "a")
 	members := []string{"a-1", "b-1", "c-1"}
 	expectBookings := func(want int) {
 		t.Helper()

@@ -146,8 +146,8 @@ func TestMembersThatReturnDoNotReviveTheOldHistory(t *testing.T) {
 func TestAWriteThatFollowsAForcedDeletionCanBeSalvaged(t *testing.T) {
 	t.Parallel()
 	c := opsUp(t, "tokyo")
-	alone := opsSpec(rig.Spec{"f": 0})
-	s := c.Deploy(alone, "--primary", "tokyo")
+	at := func(site string) rig.Spec { return opsSpec(rig.Spec{"f": 0, "sites": []string{site}}) }
+	s := c.Deploy(at("tokyo"))
 	opsNote(s, "tokyo-1", "old")
 	c.Must(c.Isolate(t.Context(), "tokyo", false))
 	c.Eventually("london to notice", func() error {
@@ -157,14 +157,14 @@ func TestAWriteThatFollowsAForcedDeletionCanBeSalvaged(t *testing.T) {
 		return nil
 	})
 	c.At("london-1").Run("delete", s.Name, "--yes", "--force")
-	c.At("london-1").Run(deployArgs(c, alone, "--primary", "london")...)
+	c.At("london-1").Run(deployArgs(c, at("london"))...)
 	opsNote(s, "tokyo-1", "late")
 	c.Must(c.Heal(t.Context()))
 	awaitSetAside(s, "tokyo-1")
 	copies := testkit.Must(filepath.Glob(filepath.Join(testkit.Must(c.Status(t.Context())).Node("tokyo-1").Dir, "set-aside", "*", "*")))
 	salvaged := filepath.Join(t.TempDir(), "salvaged")
 	c.Run("salvage", copies[0], salvaged)
-	again := c.Deploy(alone.With(rig.Spec{"name": "again"}), "--primary", "london", "--import", salvaged)
+	again := c.Deploy(at("london").With(rig.Spec{"name": "again"}), "--import", salvaged)
 	if notes := opsNotes(again, "london-1"); !slices.Equal(notes, []string{"old", "late"}) {
 		t.Errorf("the copy has %q", notes)
 	}
@@ -244,12 +244,12 @@ func TestAQueuedWriteThatFollowsAForcedDeletionIsKeptUntilItIsPurged(t *testing.
 func TestAMemberThatMissedItsEndStopsWithoutTheCatalog(t *testing.T) {
 	t.Parallel()
 	c, ctx := opsUp(t), t.Context()
-	alone := opsSpec(rig.Spec{"f": 0})
-	s := c.Deploy(alone, "--primary", "rome")
+	at := func(site string) rig.Spec { return opsSpec(rig.Spec{"f": 0, "sites": []string{site}}) }
+	s := c.Deploy(at("rome"))
 	opsNote(s, "rome-1", "old")
 	c.Must(c.Pause(ctx, "rome-1"))
 	c.At("london-1").Run("delete", s.Name, "--yes", "--force")
-	c.At("london-1").Run(deployArgs(c, alone, "--primary", "london")...)
+	c.At("london-1").Run(deployArgs(c, at("london"))...)
 	opsNote(s, "london-1", "new")
 	c.Must(c.Kill(ctx, devcluster.Catalog))
 	c.Must(c.Resume(ctx, "rome-1"))

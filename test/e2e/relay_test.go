@@ -14,8 +14,8 @@ import (
 func TestAGatewayCutOffFromThePrimaryAloneGoesThroughAnotherSite(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo", "sydney"))
-	spec := rig.Quaystall().With(rig.Spec{"consistency": "linearizable"})
-	service := c.DeployWithin([]string{"london", "newyork", "tokyo"}, spec, "--primary", "london")
+	spec := rig.Quaystall().With(rig.Spec{"consistency": "linearizable", "sites": []string{"london", "newyork", "tokyo"}})
+	service := c.Deploy(spec, "--primary", "london")
 	service.AwaitRedundant()
 	clients := service.Load(load.Config{Rate: 300})
 	c.Must(clients.AwaitWrites(t.Context(), 50))

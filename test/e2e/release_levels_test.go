@@ -47,8 +47,8 @@ func TestALevelThatADeployHasRaisedHoldsEverywhere(t *testing.T) {
 func TestADeployWaitsForNoNodeOnceAllHaveHeardOfTheRaisedLevel(t *testing.T) {
 	t.Parallel()
 	c := opsUp(t, "tokyo")
-	lax := opsSpec(rig.Spec{"consistency": "eventual", "readers": "snapshot"})
-	c.DeployWithin(opsEurope, lax, "--primary", "london")
+	lax := opsSpec(rig.Spec{"consistency": "eventual", "readers": "snapshot", "sites": opsEurope})
+	c.Deploy(lax, "--primary", "london")
 	s := c.Deploy(lax.With(rig.Spec{"consistency": "linearizable"}))
 	opsCutOff(s, "tokyo")
 	c.At("london-1").Run(deployArgs(c, s.Spec.WithEnv("BUILD", "2"))...)

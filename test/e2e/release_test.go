@@ -177,13 +177,13 @@ func TestConcurrentDeploysAreOrderedOrRefused(t *testing.T) {
 func TestAGatewayThatHasNotHeardOfAReleaseGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris", "rome", "oslo"))
-	lax := rig.Hostile("cached").With(rig.Spec{"consistency": "eventual"})
-	s := c.DeployWithin([]string{"london", "paris", "rome"}, lax, "--primary", "london")
+	lax := rig.Hostile("cached").With(rig.Spec{"consistency": "eventual", "sites": []string{"london", "paris", "rome"}})
+	s := c.Deploy(lax, "--primary", "london")
 	s.Expect("200", "oslo-1", "GET /visit", "")
 
 	strict := lax.With(rig.Spec{"consistency": "linearizable", "writes": []string{"GET /visit"}})
 	c.Must(c.Isolate(t.Context(), "oslo-1", false))
-	expectFailure(c, deployArgs(c, strict), "release 3 is serving", "oslo-1")
+	expectFailure(c, deployArgs(c, strict), "release 2 is serving", "oslo-1")
 	c.Must(c.PowerOff(t.Context(), devcluster.Catalog))
 	c.Must(c.Heal(t.Context()))
 

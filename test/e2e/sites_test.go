@@ -14,7 +14,7 @@ func TestADeployTakesEveryInstanceOutOfASiteThatItGivesUp(t *testing.T) {
 	s := c.Deploy(instancesSpec(nil).With(rig.Spec{"sites": opsEurope}), "--primary", "london")
 	ada := atKey(s, "ada")
 	opsNote(ada, "london-1", "kept")
-	ada.Expect("421 wrong-site", "oslo-1", "GET /notes", "")
+	ada.Expect("200", "oslo-1", "GET /notes", "")
 
 	c.Deploy(s.Spec.With(rig.Spec{"sites": []string{"paris", "rome", "oslo"}}))
 	for _, group := range []*rig.Service{s, instance(s, "ada")} {
@@ -24,7 +24,7 @@ func TestADeployTakesEveryInstanceOutOfASiteThatItGivesUp(t *testing.T) {
 			t.Errorf("%s still has a member at london: %+v", group.Name, now.Members)
 		}
 	}
-	ada.Expect("421 wrong-site", "london-1", "GET /notes", "")
+	ada.Expect("200", "london-1", "GET /notes", "")
 	if notes := opsNotes(ada, "oslo-1"); !slices.Equal(notes, []string{"kept"}) {
 		t.Errorf("the instance has %q", notes)
 	}

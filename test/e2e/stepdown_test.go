@@ -196,7 +196,7 @@ func TestACleanStopWaitsForAnAnswerToReachAnotherGateway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris", "rome", "oslo"))
-			s := c.DeployWithin([]string{"london", "paris", "rome"}, tillSpec(), "--primary", "london")
+			s := c.Deploy(tillSpec().With(rig.Spec{"sites": []string{"london", "paris", "rome"}}), "--primary", "london")
 			s.AwaitRedundant()
 			c.Must(c.Slow(t.Context(), "london", "oslo", devcluster.Slowness{Mbit: 4}))
 			answered := make(chan rig.Answer, 1)

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -86,14 +85,6 @@ func (c *Cluster) Deploy(spec Spec, flags ...string) *Service {
 	return &Service{Cluster: c, Name: spec["name"].(string), Spec: spec}
 }
 
-// DeployWithin puts a service's members at some sites, and then lets every gateway take its requests.
-// That takes two releases.
-func (c *Cluster) DeployWithin(sites []string, spec Spec, flags ...string) *Service {
-	c.T.Helper()
-	c.Deploy(spec.With(Spec{"sites": sites}), flags...)
-	return c.Deploy(spec)
-}
-
 // Await waits for a status that is as wanted, and returns it.
 func (s *Service) Await(what string, wanted func(status.Service) bool) (reported status.Service) {
 	s.Cluster.T.Helper()
@@ -141,17 +132,6 @@ func (c *Cluster) Gateways() (gateways []load.Gateway) {
 	return gateways
 }
 
-// Gateways lists those within the spec's sites.
-func (s *Service) Gateways() []load.Gateway {
-	var confined struct{ Sites []string }
-	text, err := yaml.Marshal(map[string]any{"sites": s.Spec["sites"]})
-	s.Cluster.Must(err)
-	s.Cluster.Must(yaml.Unmarshal(text, &confined))
-	return slices.DeleteFunc(s.Cluster.Gateways(), func(g load.Gateway) bool {
-		return len(confined.Sites) > 0 && !slices.Contains(confined.Sites, g.Site)
-	})
-}
-
 // Load is a load run against a service.
 type Load struct {
 	*load.Run
@@ -161,7 +141,7 @@ type Load struct {
 	Path string
 }
 
-// Load starts clients at every gateway that takes them. It fills in what config leaves out about the service.
+// Load starts clients at every gateway. It fills in what config leaves out about the service.
 func (s *Service) Load(config load.Config) *Load {
 	c := s.Cluster
 	c.T.Helper()
@@ -175,7 +155,7 @@ func (s *Service) Load(config load.Config) *Load {
 		c.Must(err)
 	}
 	if config.Gateways == nil {
-		config.Gateways = s.Gateways()
+		config.Gateways = c.Gateways()
 	}
 	if config.Mix.Queued > 0 {
 		config.Queue = s.Queue

@@ -128,14 +128,3 @@ func publicTargetOf(record *catalog.Service, port spec.Port) tunnel.Target {
 	target.Public, target.Sites = true, record.Spec.Sites
 	return target
 }
-
-// Within fails where find succeeds with a public port whose service may not be at that site.
-func Within(site id.Site, find tunnel.Finder) tunnel.Finder {
-	return func() (tunnel.Target, error) {
-		target, err := find()
-		if err == nil && len(target.Sites) > 0 && !slices.Contains(target.Sites, site) {
-			return tunnel.Target{}, fmt.Errorf("%s takes connections only at %v", target.Service.Name, target.Sites)
-		}
-		return target, err
-	}
-}

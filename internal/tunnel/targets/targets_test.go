@@ -40,19 +40,3 @@ func TestAnAppReachesOnlyThePortsThatItUsesOfItsOwnTenant(t *testing.T) {
 		}
 	}
 }
-
-type claimed struct{ catalog.Service }
-
-func (c claimed) LookupShared(string) (*catalog.Service, error) { return &c.Service, nil }
-func (claimed) Domain() string                                  { return "apps.example" }
-
-func TestAPublicPortIsOpenOnlyWithinItsServicesSites(t *testing.T) {
-	var db claimed
-	db.Spec = spec.Spec{Sites: []id.Site{"paris"}, Ports: []spec.Port{{Name: "db", Port: 5432, Public: 5432}}}
-	for site, isOpen := range map[id.Site]bool{"paris": true, "tokyo": false} {
-		_, err := targets.Within(site, targets.AtNumber(db, 5432))()
-		if (err == nil) != isOpen {
-			t.Errorf("at %s: %v", site, err)
-		}
-	}
-}

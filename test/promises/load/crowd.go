@@ -25,8 +25,6 @@ type Crowd struct {
 
 	// WriteHeader is added to every write, whoever sends it again.
 	WriteHeader http.Header
-	// Abroad are the nodes outside the service's sites, which a client uses only if they are named.
-	Abroad []string
 	// Resting keeps roles from beginning a turn.
 	Resting atomic.Bool
 	names   atomic.Int64
@@ -48,8 +46,7 @@ func (w *Crowd) newName(prefix string) string { return fmt.Sprint(prefix, w.name
 // NewClient returns a client of the nodes' gateways, or of all if none is named.
 func (w *Crowd) NewClient(nodes ...string) *Client {
 	if len(nodes) == 0 {
-		isAbroad := func(node string) bool { return slices.Contains(w.Abroad, node) }
-		nodes = slices.DeleteFunc(slices.Collect(maps.Keys(w.gateways)), isAbroad)
+		nodes = slices.Collect(maps.Keys(w.gateways))
 	}
 	c := &Client{crowd: w, name: w.newName("c"), Nodes: nodes, Patience: Impatient}
 	c.http.Transport = &http.Transport{IdleConnTimeout: 5 * time.Second, DisableCompression: true}

@@ -94,7 +94,7 @@ var statuses = map[string][]int{
 	"unavailable": {503}, "overloaded": {503}, "full": {503}, "app-failed": {503}, "client-left": {503},
 	"outcome-unknown": {504}, "in-doubt": {409}, "answer-gone": {409}, "expired": {409}, "key-reused": {422, 409},
 	"unknown-request": {404}, "no-answer": {409}, "caller-changed": {409}, "unknown-instance": {404},
-	"stopped": {503}, "wrong-site": {421},
+	"stopped": {503},
 }
 
 // All are the rules.
@@ -597,7 +597,7 @@ func (h *History) stoppedDuring(a *attempt) (surely, perhaps bool) {
 
 // isRefusal matches the errors which say that the attempt did not run.
 func isRefusal(a *attempt) bool {
-	return a.Status == 503 || a.Status == 421 || a.Status == 422 || a.Code == "caller-changed"
+	return a.Status == 503 || a.Status == 422 || a.Code == "caller-changed"
 }
 
 func isEvent(a *attempt) bool { return a.Kind == record.Event }
@@ -611,7 +611,7 @@ func isCarriedOut(a *attempt) bool {
 // flawIn says what is wrong with the form of an answer, if anything.
 func (h *History) flawIn(a *attempt) string {
 	var problem struct{ Code string }
-	isUnknownKey, isAbroad := a.Code == "unknown-instance", a.Code == "wrong-site"
+	isUnknownKey := a.Code == "unknown-instance"
 	switch {
 	case a.Token == "" && !h.OfInstance:
 		return "has no token"
@@ -629,7 +629,7 @@ func (h *History) flawIn(a *attempt) string {
 		return "names no key"
 	case isUnknownKey && (!h.OfInstance || a.Kind != record.Read):
 		return "is an error that only a read of an instance can get"
-	case a.Kind == record.Read && a.Status != http.StatusServiceUnavailable && !isUnknownKey && !isAbroad:
+	case a.Kind == record.Read && a.Status != http.StatusServiceUnavailable && !isUnknownKey:
 		return "is not an error that a read can get"
 	case a.Failure == "" && (json.Unmarshal([]byte(a.Body), &problem) != nil || problem.Code != a.Code):
 		return "has the body " + cmp.Or(a.Body, "(none)")

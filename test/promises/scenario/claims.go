@@ -127,7 +127,7 @@ func (s *Stage) explain(err error) error {
 // If not, the scenario ends.
 func (s *Stage) Recover() {
 	s.Heal()
-	silent := s.Others(s.Abroad...)
+	silent := s.Names()
 	answers := s.Await(answersAgain, recoveryBound, func() error {
 		errs := make(chan error, len(silent))
 		for _, node := range silent {

@@ -33,13 +33,9 @@ func sites(s *Stage) {
 	outside := []string{"d-1", "e-1"}
 	order, mark := marked()
 	s.Bustle()
-	for _, nodes := range [][]string{outside, s.Others(outside...)} {
-		s.Play(4, 50*ms, load.Writer(record.Session, order), nodes...)
-		s.Play(2, 50*ms, load.Queuer(order, "always", "fallback"), nodes...)
-	}
+	s.Play(4, 50*ms, load.Writer(record.Session, order), outside...)
+	s.Play(2, 50*ms, load.Queuer(order, "always", "fallback"), outside...)
 	look := func() {
-		err := s.expect(outside, "GET", "/log", 421, "wrong-site", nil)
-		s.Claim(staysHome, err == nil, "%v", err)
 		for _, m := range s.Members().Members {
 			s.Claim(staysHome, !slices.Contains(outside, m.Node), "%s is a %s", m.Node, m.Role)
 		}

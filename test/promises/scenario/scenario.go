@@ -127,7 +127,6 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 		return result, err
 	}
 	s.Crowd = load.NewCrowd(serviceName, s.gateways(), s.recorder)
-	s.confine(s.Service.More)
 	err = try(func() {
 		s.Must(cluster.WriteImage(s.path(imageFile), setting.App))
 		s.deployFirst()
@@ -136,16 +135,6 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 	})
 	s.Stop()
 	return result, errors.Join(err, s.unmet, try(s.checkNodes), try(s.checkLogs))
-}
-
-// confine keeps clients from the gateways that some keys of a spec exclude.
-func (s *Stage) confine(keys map[string]any) {
-	sites, isConfined := keys["sites"].([]string)
-	for _, node := range s.Names() {
-		if isConfined && !slices.Contains(sites, cluster.Site(node)) {
-			s.Abroad = append(s.Abroad, node)
-		}
-	}
 }
 
 func (s *Stage) gateways() map[string]string {

@@ -57,7 +57,6 @@ func (s *Stage) deployPast(strike func(*Stage), unheard []string, more map[strin
 	s.Play(4, 20*ms, load.Writer(s.Service.Level, chain.Order{}), s.Others(holders...)...)
 	s.Wait(2 * time.Second)
 	s.Service.More = more
-	s.confine(more)
 	s.bind(func() {
 		strike(s)
 		strike = func(s *Stage) { s.cutOff(holders...) }
