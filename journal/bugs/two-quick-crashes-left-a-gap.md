@@ -10,6 +10,12 @@ This was traced by reading, and then shown in the archiver's tests. The original
 
 **Fix.** A leader that closes a timeline without a base first finishes its beginning, and so on backwards.
 
+**A second cause.** The new test then failed now and then in a bucket, with the very message of the original run. A leader had stored the earlier timeline's last entries, which were empty, and had failed to record the join.
+The next try could not tell an empty entry from another history's, and closed that timeline unjoined. The comparison now goes back to an entry that tells.
+
+**A wrong state.** Repeating that test also gave the state before a write, for a time just after it. A base was dated after it had been pinned, so a write that was acknowledged in between seemed to come later.
+It is now dated before the pin, but not before its own last cut: `TestAWriteBesideThePinningOfABaseKeepsItsTime`.
+
 **Cost.** A few requests after such a crash.
 
 **Not changed.** The first election after a rolling restart also counts as a restart, so it begins a timeline, with one more base. A joined timeline could do without that.

@@ -173,17 +173,24 @@ func (s *shipment) isInLog() (bool, error) {
 	if since == 0 || since > len(places) {
 		return false, nil
 	}
-	own, err := s.cfg.Entries(s.Through, s.Through)
-	if err != nil {
-		return false, err
-	}
-	stored, isStored, err := s.timeline.Entry(s.ctx, s.Through)
 	restart := places[len(places)-since]
-	if err != nil || !isStored || len(own) == 0 {
-		return s.Through < restart.Index-restart.Elections, err
+	// Another history may have an empty entry of the same term after the restart, but none with the same stamp. So the
+	// comparison goes back past empty ones, which an earlier try at joining the timeline may have left at its end.
+	const maxCompared = 64
+	for index := s.Through; s.Through-index < maxCompared; index-- {
+		own, err := s.cfg.Entries(index, index)
+		if err != nil {
+			return false, err
+		}
+		stored, isStored, err := s.timeline.Entry(s.ctx, index)
+		if err != nil || !isStored || len(own) == 0 {
+			return index < restart.Index-restart.Elections, err
+		}
+		_, isStamped := archive.StampOf(stored)
+		isSame := own[0].Term == stored.Term && bytes.Equal(own[0].Data, stored.Data)
+		if !isSame || index < restart.Index || isStamped {
+			return isSame, nil
+		}
 	}
-	// Another history may have an empty entry of the same term after the restart, but none with the same stamp.
-	_, isStamped := archive.StampOf(stored)
-	isSame := own[0].Term == stored.Term && bytes.Equal(own[0].Data, stored.Data)
-	return isSame && (s.Through < restart.Index || isStamped), nil
+	return false, nil
 }

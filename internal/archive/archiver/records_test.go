@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -391,26 +393,67 @@ func TestACrashDuringTheBaseAfterARestartLeavesNoGap(t *testing.T) {
 
 func TestLeadersThatCrashAsTheyBeginTheirTimelinesLeaveNoGap(t *testing.T) {
 	for _, refused := range []string{"_begin", "/releases/", "_joined"} {
+		for _, pinsFirst := range []bool{false, true} {
+			r := newRig(t)
+			moments := r.shipped(r.lead())
+			for range 2 {
+				moments = append(moments, r.restartAndCrash(refused, pinsFirst)...)
+			}
+			r.restart()
+			r.expect(append(r.shipped(r.lead()), moments...)...)
+			r.expectWhole(true)
+		}
+	}
+}
+
+func TestAWriteBesideThePinningOfABaseKeepsItsTime(t *testing.T) {
+	for _, clockIsReadFirst := range []bool{false, true} {
 		r := newRig(t)
 		moments := r.shipped(r.lead())
-		for range 2 {
-			r.restart()
-			r.store.fault.Store(new(func(_ context.Context, name string) error {
-				if strings.HasSuffix(name, "_base") || strings.Contains(name, refused) {
-					return errFull
-				}
-				return nil
-			}))
-			a := r.member()
-			r.elect(a)
-			moments = append(moments, r.writes(2)...)
-			r.awaitRound(a)
-			r.crash(a)
-		}
 		r.restart()
-		r.expect(append(r.shipped(r.lead()), moments...)...)
-		r.expectWhole(true)
+		a := r.member()
+		r.beginTerm()
+		var isPinning atomic.Bool
+		hold := a.cfg.Hold
+		a.cfg.Hold = func(open bool) (*volume.Volume, func()) {
+			isPinning.Store(open && len(moments) == 3)
+			return hold(open)
+		}
+		a.cfg.Now = func() time.Time {
+			now := r.now()
+			if isPinning.Swap(false) {
+				moments = append(moments, moment{r.now(), moments[2].text}, r.write(true))
+			}
+			if clockIsReadFirst {
+				return now
+			}
+			return r.now()
+		}
+		a.Lead(true)
+		r.must(r.flush(a, false))
+		r.settle(a)
+		r.expect(moments...)
 	}
+}
+
+// restartAndCrash has a leader take writes, but store neither a base nor the objects that are refused.
+func (r *rig) restartAndCrash(refused string, pinsFirst bool) []moment {
+	r.restart()
+	r.store.fault.Store(new(func(_ context.Context, name string) error {
+		if strings.HasSuffix(name, "_base") || strings.Contains(name, refused) {
+			return errFull
+		}
+		return nil
+	}))
+	a := r.member()
+	r.elect(a)
+	if pinsFirst {
+		r.awaitRound(a)
+	}
+	moments := r.writes(2)
+	r.awaitRound(a)
+	r.crash(a)
+	return moments
 }
 
 func TestACutThatFollowsTheTombstoneIsNotArchived(t *testing.T) {

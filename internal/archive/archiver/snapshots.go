@@ -183,11 +183,16 @@ func (s *shipment) leap(v *volume.Volume, kind archive.Kind) (*volume.Leap, arch
 	if v == nil {
 		return nil, archive.Snapshot{}, errNoCopy
 	}
+	// With a later time, the snapshot would pass for the state after a write that was acknowledged just after the pin.
+	now := s.cfg.Now()
 	leap, err := v.Leap(kind == archive.Base)
 	if err != nil {
 		return nil, archive.Snapshot{}, err
 	}
-	snapshot, err := describe(v, leap, s.cfg.Now())
+	snapshot, err := describe(v, leap, now)
+	if err == nil {
+		snapshot.Time = s.notBeforeItsCut(snapshot.Point)
+	}
 	if restarts, _, _ := s.cfg.Restarts(); s.timeline.Timeline(s.cfg.Service, restarts).Name != s.timeline.Name {
 		err = errors.New("the group has just restarted")
 	}
@@ -195,6 +200,19 @@ func (s *shipment) leap(v *volume.Volume, kind archive.Kind) (*volume.Leap, arch
 		leap.Close()
 	}
 	return leap, snapshot, err
+}
+
+// notBeforeItsCut returns the point's time, or the stamp of its entry if that was proposed while it was being pinned.
+func (s *shipment) notBeforeItsCut(p archive.Point) time.Time {
+	entries, _ := s.cfg.Entries(p.Index, p.Index) // One that is not in the log is not that recent.
+	if len(entries) == 0 {
+		return p.Time
+	}
+	cut, isStamped := archive.StampOf(entries[0])
+	if isStamped && cut.Time.After(p.Time) && !cut.Time.After(s.cfg.Now()) {
+		return cut.Time
+	}
+	return p.Time
 }
 
 func describe(v *volume.Volume, leap *volume.Leap, now time.Time) (s archive.Snapshot, err error) {
