@@ -21,12 +21,26 @@ each set-ID or directly written file suspect. The cut compares the cached pages 
 **Cost.** While such a file is open for writing, each cut makes one more request of the mount. After a kill that withdraws any request, one cut reads all that is cached of those files.
 A refused write can put 128 KiB into the overdraft.
 
-**Dropped pages.** The pages are clean, so the kernel can drop them before the next cut, as at a truncation. The app then sees its failed write undone, as every copy does.
-So a write to a set-ID file that has no room now falls short at the file's end, and the mount keeps the part within it.
-Before the mount answers, it also has the kernel drop all that it has refused, which costs one notification (`TestNothingThatTheAppReadsAfterARefusedWriteVanishes`).
+**Dropped pages.** The pages are clean, so the kernel could drop them before the next cut, as at a truncation. The app then saw bytes vanish that it had read.
 
-**Left.** A killed write's bytes can still vanish: `TestNothingThatTheAppReadsAfterAKilledWriteVanishes`, which needed at most 36 of its 3,000 kills in 20 runs, and skips itself if none meets its moment. The mount never gets a withdrawn request, and hears neither of a read from the cache nor of a dropped page,
-so it has no moment at which to act. Nor can it drop a last page that the writer may have locked.
-By reading, older kernels mark the pages as unread instead, which may undo an earlier cached write to the same page that no cut has covered yet.
+- *A refused write.* The mount now takes all of a request that lies within the file, from the overdraft, and refuses only what lies past the end. It tells a request
+  that came through the cache from a direct one by the lock owner, which only the latter names. Dropping the refused pages came first, but could not reach a last partial page, nor a thread that read meanwhile.
+- *A killed write* (`capture/exposure.go`). The mount hears neither of a read from the cache nor of a dropped page. But a cut can prove that nothing was dropped: every page is still cached,
+  and none was read from the mount since the last cut. If it cannot, the mount fails, and the primary starts again from its last commit. No client has heard of the bytes (I2).
+
+| Not chosen | Why |
+|---|---|
+| Restart after any withdrawn request, beside any set-ID or directly written file | Less code. But a database with `O_DIRECT` would restart whenever some other process was killed with a request in the queue. |
+| Count a direct write if its thread has since died | Built, and failed two older tests: a killed worker's `close` withdraws a request too. And on Linux 7.3, 240 kills amid direct writes left no stray. So one counts only after it has fallen short. |
+| Take the strays when a truncation arrives | Reclaim and `fadvise` send no request. |
+
+That costs a restart of the primary if any process is killed with a request in the queue, while the app writes to a set-ID file that is not wholly cached, or just after a write has fallen short.
+Before Linux 6.5, no file can be shown to be cached. Each read of a mount that has such a file takes one more lock. The time was not measured.
+
+**Left, by reading.** Twice the kernel sends a write through with no word beforehand: a direct one that a store through `mmap` races, and a file's first write if a `chmod` clears the set-ID bit just then.
+If such a write is killed, the cut takes the strays that are still cached, and proves nothing. No test has met either.
+
+**A wrong guess.** To kill a writer while the mount sat on its first request seemed a sure way to make strays. It made none in 180 kills. The test stalls the mount and kills a writer whose request is in the queue.
 
 **Tests.** `TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused`, which is seeded, and `TestACopyHasWhatARefusedWriteLeavesInTheCache`. Each runs with the write log off, on and in `compare` mode.
+`TestNothingThatTheAppReadsAfterAKilledWriteVanishes` fails unless eight kills leave strays, for each way of dropping them.

@@ -243,6 +243,8 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 	case "write":
 		_, err := unix.Pwrite(fd, pageAligned(c.data()), c.Offset)
 		return err
+	case "evict":
+		return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
 	case "writeback": // which takes no lock on the file
 		return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	case "writeUnreadable":

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -20,24 +19,20 @@ import (
 // pages, leaves them clean, and only then sends the request. If that fails, the app can read stray bytes, which no
 // flush brings.
 //
-// Such a request fails in two ways. The mount refuses it, and then knows where the strays may be. Or the kernel
-// withdraws it because its thread is killed, and the mount sees only that some request is missing. Then all of
-// each file that can be written through is suspect.
+// So the mount takes from such a request all that lies within the file, room or no room. What it refuses lies past
+// the end, where nobody can have read it, and is dropped before the call returns.
 //
-// The mount has the kernel drop what it refuses, before the call returns. That leaves out a last page that is
-// written in part, and a withdrawn request.
-//
-// A cut compares the cached pages of a suspect range with the view, and puts those that differ in doubt (see
-// overtaking.go). It takes them rather than drop them, since the app may have read them. A range past the end of its
-// file stays suspect, because strays there come into sight when the file grows.
+// But the kernel withdraws the request of a thread that is killed, and the mount sees only that some request is
+// missing. Then all of each file that can be written through is suspect. A cut compares the cached pages of a suspect
+// range with the view, and puts those that differ in doubt (see overtaking.go). It takes them rather than drop them,
+// since the app may have read them. A range past the end of its file stays suspect, because strays there come into
+// sight when the file grows. exposure.go says what is done about strays that the kernel drops first.
 
 // spansAtOnce bounds what the flusher reads in one call.
 const spansAtOnce = 64
 
 // dropPatience is how long a refusal waits for the kernel to drop its pages.
 const dropPatience = 2 * time.Second
-
-type byteRange struct{ from, to int64 }
 
 func hasSetID(attr volume.Attr) bool {
 	return attr.IsRegular() && attr.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
@@ -50,16 +45,39 @@ func (fs *fileSystem) expectWriteThrough(inode volume.Inode) {
 	}
 }
 
-// partWithinFile returns how much to take of a write to a set-ID file that has no room as a whole. The app can
-// read that part already, and the kernel might drop it before a cut. So the write falls short, as on a full disk.
-func (fs *fileSystem) partWithinFile(in *fuse.WriteIn) int64 {
-	inode, start := volume.Inode(in.NodeId), int64(in.Offset)
-	attr, _ := fs.view.GetAttr(inode) // A file that is gone has no bytes.
-	end := min(attr.Size, start+int64(in.Size))
-	if in.Flags&syscall.O_DIRECT != 0 || end <= start || !fs.hasRoomFor(inode, start, end) {
-		return 0
+// exposeIfSetID looks for the request that sets nothing, which the kernel makes before it sends a write through.
+func (fs *fileSystem) exposeIfSetID(in *fuse.SetAttrIn) {
+	if setsNothing := in.Valid&^(fuse.FATTR_FH|fuse.FATTR_KILL_SUIDGID) == 0; !setsNothing || fs.opts.Follow {
+		return
 	}
-	return end - start
+	if attr, _ := fs.view.GetAttr(volume.Inode(in.NodeId)); hasSetID(attr) { // The change itself reports a failure.
+		fs.exposures.noteSetID(attr.Inode)
+	}
+}
+
+// isFromCache reports whether the kernel has put a write's bytes into its cache. A direct write names its lock's owner.
+func isFromCache(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 }
+
+// storeReadable takes a write that is sent through the cache, and has no room as a whole. The part that the app can
+// read already comes out of the overdraft, as any cached write does. The call then falls short, as on a full disk.
+func (fs *fileSystem) storeReadable(in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	start, size := int64(in.Offset), fs.sizeOf(volume.Inode(in.NodeId))
+	end := start + int64(len(data))
+	if end > pageEnd(size) { // A last page that is written in part could not be dropped.
+		end = size
+	}
+	if end <= start {
+		return 0, fuse.Status(syscall.ENOSPC)
+	}
+	n, status := fs.store(in, data[:end-start])
+	if int64(n) < end-start {
+		fs.fail(fmt.Errorf("write through to inode %d: %w", in.NodeId, refusedLate(syscall.ENOSPC)))
+		return 0, fuse.EIO
+	}
+	if n == in.Size && mayGoOn(in) && end == pageEnd(end) {
+		n -= uint32(min(pageBytes, int64(n)-1)) // Only a short answer ends the call, whose rest would take more.
+	}
+	return n, status
 }
 
 // noteRefusedWrite counts as a change, so that a pass which has not seen it is not the last.
@@ -67,17 +85,17 @@ func (fs *fileSystem) noteRefusedWrite(inode volume.Inode, refused byteRange) {
 	fs.change(func(int64) error {
 		fs.log.leave(inode, false) // The kernel has moved its times all the same.
 		fs.nodes.suspectStrays(inode, refused)
+		fs.exposures.noteShortWrite(inode)
 		return nil
 	})
 }
 
-// dropStrays keeps the app from reading bytes that the kernel could take back before the next cut.
+// dropStrays keeps refused bytes from coming into sight when their file grows.
 //
 // The writer keeps a last page locked that it fills only in part, so that is left out. A kernel with larger pages could
 // have locked more. The wait is therefore bounded, and they are then dropped after the answer.
 func (fs *fileSystem) dropStrays(inode volume.Inode, refused byteRange) {
-	pageBytes := int64(os.Getpagesize())
-	bytes := refused.to/pageBytes*pageBytes - refused.from
+	bytes := pageStart(refused.to) - refused.from
 	if bytes <= 0 {
 		return
 	}
@@ -93,12 +111,7 @@ func (fs *fileSystem) dropStrays(inode volume.Inode, refused byteRange) {
 }
 
 func (t *nodeTable) suspectStrays(inode volume.Inode, r byteRange) {
-	t.withNode(inode, func(*node) {
-		if old, has := t.suspect[inode]; has {
-			r = byteRange{min(r.from, old.from), max(r.to, old.to)}
-		}
-		t.suspect[inode] = r
-	})
+	t.withNode(inode, func(*node) { t.suspect[inode] = t.suspect[inode].spanning(r) })
 }
 
 // takeWrittenThrough lists the files that can be written through. With prune, it forgets those that are closed.
@@ -121,8 +134,9 @@ func (t *nodeTable) takeSuspects() (suspects map[volume.Inode]byteRange) {
 
 // checkWithdrawals ends an empty pass, and reports whether no write that began before the pass can have been withdrawn.
 func (m *Mount) checkWithdrawals() (none bool, err error) {
+	withdrawn := m.server.TakeWithdrawn() // If no file is listed after this, then that was no such write.
 	files := m.fs.nodes.takeWrittenThrough(true)
-	if len(files) == 0 {
+	if len(files) == 0 && !m.fs.exposures.hasAny.Load() {
 		return true, nil
 	}
 	for _, inode := range files {
@@ -137,9 +151,13 @@ func (m *Mount) checkWithdrawals() (none bool, err error) {
 		m.fs.fail(fmt.Errorf("look for withdrawn writes: %w", err))
 		return false, m.fs.err()
 	}
-	if !m.server.TakeWithdrawn() {
-		return true, nil
+	if withdrawn = m.server.TakeWithdrawn() || withdrawn; !withdrawn {
+		err := m.proveCached()
+		return err == nil, err
 	}
+	exposed := m.fs.exposures.list()
+	m.demandProof(exposed)
+	files = append(files, exposed...)
 	for _, inode := range append(files, m.fs.nodes.takeWrittenThrough(false)...) {
 		m.fs.nodes.suspectStrays(inode, byteRange{0, volume.MaxFileBytes})
 	}
@@ -148,16 +166,17 @@ func (m *Mount) checkWithdrawals() (none bool, err error) {
 
 // findStrays begins a pass. The caller holds flushMu.
 func (m *Mount) findStrays() error {
+	m.fs.exposures.beginPass(m.fs.nodes.isWritable)
 	for inode, r := range m.fs.nodes.takeSuspects() {
 		// If the kernel's size is larger, then this pass will not be empty.
-		attr, _ := m.fs.view.GetAttr(inode) // A file that is gone has no bytes.
-		if r.to > attr.Size {
-			m.fs.nodes.suspectStrays(inode, byteRange{max(r.from, attr.Size), r.to})
+		size := m.fs.sizeOf(inode)
+		if r.to > size {
+			m.fs.nodes.suspectStrays(inode, byteRange{max(r.from, size), r.to})
 		}
-		if r.from >= attr.Size {
+		if r.from >= size {
 			continue
 		}
-		if err := m.compareCache(inode, byteRange{r.from, min(r.to, attr.Size)}); err != nil {
+		if err := m.compareCache(inode, byteRange{r.from, min(r.to, size)}); err != nil {
 			m.fs.fail(fmt.Errorf("compare the kernel's cache of %s: %w", m.fs.describe(inode), err))
 			return m.fs.err()
 		}

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/procstat"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -84,7 +86,10 @@ func TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused(t *testing.T) {
 				open.Path = "1" // Its bit is never cleared, so every write to it is sent through.
 				p.killAmid(r, open, write)
 			}
-			p.commitAndCompare()
+			if !p.cutAfterKill() {
+				p = p.restart()
+				p.must(create(0, "0"), create(1, "1"), create(2, "2"))
+			}
 			p.must(call{Op: "ftruncate", Slot: 2, Len: fileBytes})
 		}
 	})
@@ -153,18 +158,124 @@ func TestNothingThatTheAppReadsAfterARefusedWriteVanishes(t *testing.T) {
 	})
 }
 
+// killInQueue is killAmid while the mount takes no request, so that the victim's next one is sure to be withdrawn.
+func (p *primary) killInQueue(r *rand.Rand, open, write call) {
+	p.t.Helper()
+	victim := startApp(p.t, "puppet", p.Dir())
+	write.Op, write.To = "untilKilled", write.Op
+	victim.must(open, call{Op: "become", Flags: 1000}, write)
+	p.must(call{Op: "statfs", Repeat: 1 + r.IntN(5)})
+	func() {
+		p.fs.keeper.mu.Lock() // which a lookup needs, on the goroutine that takes all requests
+		defer p.fs.keeper.mu.Unlock()
+		before := p.server.Requests()["lookup"]
+		p.send(call{Op: "cat", Path: fmt.Sprint("absent-", r.Uint64())})
+		eventually(p.t, "the mount waits", func() bool { return p.server.Requests()["lookup"] > before })
+		check(p.t, victim.cmd.Process.Kill())
+		// It cannot die yet if one of its requests was taken just before, and this kill then misses.
+		polls := 0
+		eventually(p.t, "the victim dies", func() bool {
+			polls++
+			return polls > 200 || procstat.Exiting(victim.cmd.Process.Pid)
+		})
+	}()
+	p.receive()
+	victim.kill()
+}
+
+// cutAfterKill commits what the app sees and returns true, unless the mount says that it cannot vouch for that.
+func (p *primary) cutAfterKill() (committed bool) {
+	p.t.Helper()
+	err := p.Cut(p.t.Context(), p, func() error { return sealAndCommit(p.volume, p.head) })
+	if errors.Is(err, errStraysMayBeGone) {
+		return false
+	}
+	check(p.t, err)
+	p.commitAndCompare()
+	return true
+}
+
+// restart begins again from the last commit, as a primary does whose mount has failed.
+func (p *primary) restart() *primary {
+	p.kill()
+	check(p.t, p.Close())
+	p.head.Close()
+	p.volume.Rollback()
+	next := startPrimary(p.t, p.volume, p.fs.opts)
+	next.must(call{Op: "become", Flags: 999})
+	return next
+}
+
+// A client hears from the app only through a cut. So no cut may follow the vanishing of bytes that the app has read.
 func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "bytes that the app has read have vanished") {
-		return
+	const sizeBytes, leastHits, maxKills = 8 << 10, 8, 3000
+	read, r := call{Op: "read", Len: sizeBytes}, newRand(t)
+	for how, drop := range map[string][]call{
+		"truncated":          {{Op: "ftruncate", Len: sizeBytes + 1}, {Op: "ftruncate", Len: sizeBytes}},
+		"evicted":            {{Op: "evict"}},
+		"evicted and reread": {{Op: "evict"}, read},
+		"left in memory":     nil,
+	} {
+		t.Run(how, func(t *testing.T) {
+			p := startWithSetIDFile(t, withLog(t, Options{}), 0o2666, sizeBytes) // Older kernels keep no strays.
+			for hits, kills := 0, 0; hits < leastHits; kills++ {
+				if kills == maxKills {
+					t.Fatalf("only %d kills have left strays", hits)
+				}
+				p.must(create(0, "f"), read)
+				p.commit()
+				write := call{Op: "write", Len: sizeBytes, Seed: r.Uint64()}
+				p.killInQueue(r, call{Op: "open", Path: "f", Flags: os.O_RDWR}, write)
+				seen := p.must(read).Text
+				isSaved := func() bool { return checksum(testkit.Must(readFile(p.head, "f"))) == seen }
+				if !isSaved() {
+					hits++
+				}
+				p.must(drop...)
+				switch committed := p.cutAfterKill(); {
+				case committed && !isSaved():
+					t.Fatal("bytes that the app has read have vanished")
+				case !committed && drop == nil:
+					t.Fatal("the primary must restart, though the kernel has kept every page")
+				case !committed:
+					p = p.restart()
+				}
+			}
+		})
 	}
-	p := startWithSetIDFile(t, withLog(t, Options{}), 0o2666, 8<<10) // Older kernels keep no strays.
-	r := newRand(t)
-	for range 3000 { // About one kill in ten finds the request in the kernel's queue.
-		p.killAmid(r, call{Op: "open", Path: "f", Flags: os.O_RDWR}, call{Op: "write", Len: 8 << 10, Seed: r.Uint64()})
-		p.expectToKeepWhatWasRead(8 << 10)
+}
+
+func TestADirectWriterRestartsItsPrimaryOnlyIfItsWritesFallShort(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 256 << 10
+	p := startWithSetIDFile(t, Options{}, 0o666, sizeBytes)
+	open, r := call{Op: "open", Path: "f", Flags: os.O_RDWR | unix.O_DIRECT}, newRand(t)
+	for range 10 {
+		p.killInQueue(r, open, call{Op: "write", Len: sizeBytes, Seed: r.Uint64()})
+		seen := p.must(call{Op: "read", Len: sizeBytes}).Text
+		p.must(call{Op: "evict"})
+		p.commit()
+		if checksum(testkit.Must(readFile(p.head, "f"))) != seen {
+			t.Fatal("bytes that the app has read have vanished")
+		}
 	}
-	t.Skip("no bytes have vanished, which proves nothing, since every kill may have missed its moment")
+	eventually(t, "the mount fails", func() bool {
+		p.killInQueue(r, open, call{Op: "write", Len: 2 << 20})
+		p.must(call{Op: "evict"})
+		return !p.cutAfterKill()
+	})
+}
+
+// The mount could not have the kernel drop that page before the call returns.
+func TestAWriteWithNoRoomKeepsWhatItPutInALastPartialPage(t *testing.T) {
+	t.Parallel()
+	const sizeBytes, filledBytes = 2 << 20, 960 << 10
+	p := startWithSetIDFile(t, Options{OverdraftBytes: 1 << 20}, 0o644, filledBytes) // None of that is ever promised.
+	p.must(call{Op: "ftruncate", Len: sizeBytes}, call{Op: "chmod", Path: "f", Mode: 0o4644})
+	p.must(call{Op: "read", Len: sizeBytes})
+	p.try(call{Op: "write", Offset: 1 << 20, Len: 100<<10 + 512, Seed: 2})
+	p.expectToKeepWhatWasRead(sizeBytes)
 }
 
 func TestACopyHasTheTimesOfADirectWriteThatSentNothing(t *testing.T) {

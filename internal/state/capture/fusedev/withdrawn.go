@@ -11,6 +11,8 @@ type tally struct {
 	mu sync.Mutex
 	// arrived counts the requests with numbers above checked, up to highest.
 	checked, highest, arrived uint64
+	// late counts the requests that have arrived after a check that missed them.
+	late uint64
 }
 
 func (t *tally) add(op Op, number uint64) {
@@ -21,16 +23,30 @@ func (t *tally) add(op Op, number uint64) {
 	defer t.mu.Unlock()
 	if number > t.checked {
 		t.highest, t.arrived = max(t.highest, number), t.arrived+1
+	} else {
+		t.late++
 	}
 }
 
-// TakeWithdrawn reports whether a request may have been withdrawn, of those that were queued before the latest
-// to arrive. It covers each request once. It can err only towards true, for one that is just being read.
-func (d *Device) TakeWithdrawn() bool {
-	t := &d.tally
+// take returns how many numbers have been skipped since the last call.
+func (t *tally) take() (missing uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	withdrawn := t.highest-t.checked != t.arrived*numberStep
-	t.checked, t.arrived = t.highest, 0
-	return withdrawn
+	missing = (t.highest-t.checked)/numberStep - t.arrived
+	t.checked, t.arrived, t.late = t.highest, 0, 0
+	return missing
+}
+
+// TakeWithdrawn reports whether a request has been withdrawn, of those that were queued before the latest to arrive.
+// It covers each request once. It may wait for requests to be answered, and there must be one call at a time.
+func (d *Device) TakeWithdrawn() bool {
+	t := &d.tally
+	missing := t.take()
+	if missing == 0 {
+		return false
+	}
+	d.taken.await() // Another goroutine may just be reading one.
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.late != missing
 }
