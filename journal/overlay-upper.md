@@ -21,6 +21,21 @@ whiteout, so an app could then have put one under `state`, where an export canno
 0.4.0 refuses a whiteout and does not misread it. Its decoder rejects the mode, in a cut, a copy or an archive, and its
 tar reader rejects a character device, in a backup.
 
+A layer need not have any whiteout, though, and 0.4.0 would then take it for the app's own files. So the directory of
+layers is made with one in it.
+
+## Exports
+
+An export's directory stays the state alone. Each layer becomes a tar in the format of an image's layer, in a directory
+beside it, which `--import` finds by its name.
+
+- **Inside the export's directory** would keep the two together. But an app that is given that directory would find a
+  strange entry in its data. That place is used only if there is no state.
+- **Only with an option** would have made `export`, `delete` and `--import` lose files in silence.
+
+A layer holds only differences from one image, so an import onto another is refused. The cost is that whoever copies
+only the export's directory leaves the layers behind, although `export` names them.
+
 ## Temporary files and cuts
 
 Cuts do not flush a file that has no name. A file from `O_TMPFILE` can get one at any moment, by a link.

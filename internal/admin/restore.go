@@ -25,6 +25,8 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/layers"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -206,6 +208,10 @@ func errNotStopped(name string, why error) error {
 func (x *restoration) prepare(ctx context.Context) (err error) {
 	if x.history, err = x.moment.Fill(ctx, x.staged, x.progress); err != nil {
 		return err
+	}
+	_, noLayers := x.staged.Head.Lookup(volume.RootInode, layers.Dir)
+	if noLayers == nil && !x.Peers.Gate().Allows(version.Layers) {
+		return errorf(Conflict, "that state has containers' layers; restore it after `driftwell upgrade finish`")
 	}
 	if former := x.history.Current().Spec; !slices.Equal(former.Directories(), x.declared.Directories()) {
 		return errorf(Invalid, "the state is in %s; restore it with those directories, and then deploy the new spec",

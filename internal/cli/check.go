@@ -149,7 +149,7 @@ func (f *checkFlags) try(
 		return nil, file.unusableImage(err)
 	}
 	if f.importDir != "" {
-		config.State = func() (io.Reader, func()) { return tarball.Packed(ctx, f.importDir, false, file.Scratch...) }
+		config.State = func() (io.Reader, func()) { return tarball.PackedExport(ctx, f.importDir, file.Scratch...) }
 	}
 	return appcheck.Run(ctx, config)
 }

@@ -185,11 +185,11 @@ func deploy(ctx context.Context, client *admin.Client, file specFile, request ad
 
 	var state io.Reader
 	if importDir != "" {
-		total, err := tarball.DirBytes(importDir, file.Scratch...)
+		total, err := tarball.ExportBytes(importDir, file.Scratch...)
 		if err != nil {
 			return admin.Deployed{}, fmt.Errorf("read %s: %w", importDir, err)
 		}
-		tar, stop := tarball.Packed(ctx, importDir, false, file.Scratch...)
+		tar, stop := tarball.PackedExport(ctx, importDir, file.Scratch...)
 		defer stop()
 		state = io.TeeReader(tar, progress.meter("sending the state", total))
 	}

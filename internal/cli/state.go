@@ -14,7 +14,6 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/state/tarball"
-	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 func newExportCommand() *cobra.Command {
@@ -46,7 +45,7 @@ func newSalvageCommand() *cobra.Command {
 			err = unpackState(cmd, args[0], args[1], func(unpack func(io.Reader) error) error {
 				tar, w := io.Pipe()
 				var exporting sync.WaitGroup
-				exporting.Go(func() { w.CloseWithError(tarball.Export(cmd.Context(), view, volume.RootInode, w)) })
+				exporting.Go(func() { w.CloseWithError(tarball.ExportApart(cmd.Context(), view, w)) })
 				defer exporting.Wait()
 				defer tar.Close()
 				return unpack(tar)

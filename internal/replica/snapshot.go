@@ -42,7 +42,7 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWri
 				return nothing{}, err
 			}
 		}
-		if err := tarball.Export(ctx, view, volume.RootInode, w); err != nil {
+		if err := tarball.ExportApart(ctx, view, w); err != nil {
 			return nothing{}, err
 		}
 		return nothing{}, w.Flush()

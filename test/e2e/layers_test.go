@@ -76,6 +76,13 @@ func TestFilesAnywhereOutlastTheirContainerThoughTheSpecHasNoState(t *testing.T)
 	c.Run("delete", s.Name, "--yes")
 	c.Run("restore", backup)
 	expectFiles(s, "a restore", want)
+
+	exported := filepath.Join(t.TempDir(), "export")
+	c.Run("export", s.Name, exported)
+	c.Run("delete", s.Name, "--yes")
+	other := spec.With(rig.Spec{"image": c.Extended(drawerSpec(), map[string]string{"code": "2"})["image"]})
+	expectRefusal(c, append(deployArgs(c, other), "--import", exported), "another image")
+	expectFiles(c.Deploy(spec, "--import", exported), "an import", want)
 }
 
 func TestANewImageIsRefusedUntilTheFilesThatMatterAreInState(t *testing.T) {
@@ -106,6 +113,15 @@ func TestANewImageIsRefusedUntilTheFilesThatMatterAreInState(t *testing.T) {
 	expectFiles(s, "a forced deploy", map[string]string{"/code": "3", "/uploads": "sample"})
 	c.Run("rollback", s.Name)
 	expectFiles(s, "a rollback", map[string]string{"/code": "2", "/uploads/2027/photo": "saved"})
+
+	exported := filepath.Join(t.TempDir(), "export")
+	c.Run("export", s.Name, exported)
+	if state, _ := filepath.Glob(exported + "/*"); len(state) != 1 || filepath.Base(state[0]) != "index" {
+		t.Errorf("the export's state has %q", state)
+	}
+	expectFiles(c.Deploy(second.With(rig.Spec{"name": "copy"}), "--import", exported), "an import", map[string]string{
+		"/data": "index", "/uploads": "2027", "/uploads/2027/photo": "saved",
+	})
 
 	c.Deploy(third.With(rig.Spec{"state": []string{"/data", "/uploads"}}))
 	expectFiles(s, "adding them to `state`", map[string]string{

@@ -60,10 +60,11 @@ func Populate(ctx context.Context, head *volume.View, c Contents) error {
 			return err
 		}
 	case c.Stream != nil:
-		if err := tarball.Import(ctx, head, c.Stream, tarball.Options{Skip: c.Spec.Scratch, Now: t.now}); err != nil {
+		options := tarball.Options{Skip: c.Spec.Scratch, Now: t.now, LayersDir: t.layersDir()}
+		if err := tarball.Import(ctx, head, c.Stream, options); err != nil {
 			return err
 		}
-		if err := cmp.Or(t.checkForStrays(volume.RootInode, "."), t.checkNotNested()); err != nil {
+		if err := cmp.Or(t.checkForStrays(volume.RootInode, "."), t.checkNotNested(), t.checkImported()); err != nil {
 			return err
 		}
 	}
@@ -80,7 +81,7 @@ func Populate(ctx context.Context, head *volume.View, c Contents) error {
 
 // Check is [Populate] for the state in a backup, apart from what needs the image. It reads back no file's bytes.
 func Check(ctx context.Context, head *volume.View, s spec.Spec, stream io.Reader) error {
-	t := newTree(head, s, &image.Image{})
+	t := newTree(head, s.WithLayers(), &image.Image{})
 	defer restoring(head)()
 	if err := t.restore(ctx, stream); err != nil {
 		return err
@@ -102,7 +103,7 @@ func restoring(head *volume.View) (done func()) {
 // restore leaves nothing out. What lies under a scratch directory was there before that was named, and may have other names.
 func (t *tree) restore(ctx context.Context, stream io.Reader) error {
 	t.restored = true
-	err := tarball.Import(ctx, t.view, stream, tarball.Options{Now: t.now, LayersDir: layers.Dir})
+	err := tarball.Import(ctx, t.view, stream, tarball.Options{Now: t.now, LayersDir: t.layersDir()})
 	if quota := t.spec.Resources.DiskBytes; errors.Is(err, syscall.ENOSPC) && quota > 0 {
 		return fmt.Errorf("%w (unless the disk is full, the state needs more than a resources.disk of %s: give a spec with more, by --spec)", err, spec.FormatSize(quota))
 	}
@@ -360,7 +361,7 @@ func (t tree) checkForStrays(inode volume.Inode, name string) error {
 	for _, dir := range t.spec.Directories() {
 		known = append(known, dir.InVolume)
 	}
-	if slices.Contains(known, name) {
+	if slices.Contains(known, name) || name == t.layersDir() {
 		return nil
 	}
 	if name != "." && !slices.ContainsFunc(known, func(dir string) bool { return strings.HasPrefix(dir, name+"/") }) {
@@ -385,7 +386,9 @@ func (t tree) checkNotNested() error {
 		return nil
 	}
 	entries, err := t.view.ReadDir(volume.RootInode, "", 0)
-	isOwn := func(entry volume.Entry) bool { return entry.Name != "app" && entry.Name != "sidecars" }
+	isOwn := func(entry volume.Entry) bool {
+		return !slices.Contains([]string{"app", "sidecars", layers.Dir}, entry.Name)
+	}
 	if err != nil || slices.ContainsFunc(entries, isOwn) {
 		return err
 	}

@@ -110,6 +110,9 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		if err != nil {
 			return err
 		}
+		if err := fs.markIfLayersDir(attr, name, now); err != nil {
+			return err
+		}
 		fs.outdateAttrs(volume.Inode(in.NodeId))
 		fs.noteMade(attr.Inode)
 		defer fs.noteCreation(attr)

@@ -3,11 +3,13 @@ package capture
 // What an overlay needs of the file system that holds its upper and work directories. See journal/overlay-upper.md.
 
 import (
+	"cmp"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -18,6 +20,17 @@ const originXattr = "user.overlay.origin"
 func (fs *fileSystem) isInLayers(dir volume.Inode) bool {
 	layers, err := fs.view.Lookup(volume.RootInode, fs.opts.LayersDir) // The empty name is never found.
 	return err == nil && fs.view.IsWithin(dir, layers.Inode)
+}
+
+// markIfLayersDir follows the making of a file, within the same change.
+func (fs *fileSystem) markIfLayersDir(made volume.Attr, name string, now int64) error {
+	if made.Parent != volume.RootInode || name != fs.opts.LayersDir {
+		return nil
+	}
+	if err := layers.Mark(fs.view, made.Inode, now); err != nil {
+		return cmp.Or(fs.view.Rmdir(volume.RootInode, name, now), err)
+	}
+	return nil
 }
 
 // isOverlayOrigin reports whether an attribute is to be stored empty, which to an overlay means "origin unknown".

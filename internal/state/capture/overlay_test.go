@@ -207,6 +207,9 @@ func TestWhiteoutsAreMadeOnlyInLayers(t *testing.T) {
 
 	p := startPrimary(t, newVolume(t, volume.Options{}), withLayers)
 	p.must(call{Op: "mkdir", Path: "layers", Mode: 0o755}, call{Op: "chdir", Path: "layers"})
+	if files := filesIn(p.head, volume.RootInode, ""); !files["layers/.needs-driftwell-0.5.0"].IsWhiteout() {
+		t.Errorf("nothing would make an earlier release refuse %+v", files)
+	}
 	p.mustFail(syscall.EPERM, call{Op: "mknod", Path: "null", Mode: syscall.S_IFCHR, Flags: 0x103})
 	p.mustFail(syscall.EPERM, call{Op: "mknod", Path: "disk", Mode: syscall.S_IFBLK})
 	p.must(call{Op: "mknod", Path: "hidden", Mode: syscall.S_IFCHR}, call{Op: "put", Path: "file", Text: "x"})

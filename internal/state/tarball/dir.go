@@ -25,14 +25,21 @@ import (
 // PackDir writes a directory as a stream. It follows no symbolic link inside it.
 // Nothing may write to the directory meanwhile. skip is the [Options.Skip] with which it will be imported.
 func PackDir(ctx context.Context, dir string, w io.Writer, skip ...string) error {
-	return packDir(ctx, dir, w, false, skip)
+	return packDir(ctx, dir, w, packing{skip: skip})
 }
 
-func packDir(ctx context.Context, dir string, w io.Writer, direct bool, skip []string) error {
+// packing says how a directory is packed.
+type packing struct {
+	skip []string
+	// direct keeps the files out of the page cache, and isExport has any layers packed too.
+	direct, isExport bool
+}
+
+func packDir(ctx context.Context, dir string, w io.Writer, how packing) error {
 	p := newPacker(w)
 	var uncached disk.DirectReader
 	xattrs := new(xattr.Reader)
-	err := walkDir(dir, skip, func(c *cursor, e entry) error {
+	err := walkDir(dir, how, func(c *cursor, e entry) error {
 		if !e.mayHaveXattrs() {
 			return p.add(ctx, e, nil)
 		}
@@ -49,11 +56,14 @@ func packDir(ctx context.Context, dir string, w io.Writer, direct bool, skip []s
 		if content.room, err = roomOf(file, e); err != nil {
 			return errors.Join(err, file.Close())
 		}
-		if direct {
+		if how.direct {
 			content.ReaderAt = uncached.Of(file)
 		}
 		return errors.Join(p.add(ctx, e, content), file.Close())
 	})
+	if err == nil && how.isExport {
+		err = p.addLayersOf(dir)
+	}
 	if err == nil {
 		err = p.out.Close()
 	}
@@ -66,23 +76,29 @@ func packDir(ctx context.Context, dir string, w io.Writer, direct bool, skip []s
 // Packed returns the stream that [PackDir] would write, which is made as it is read. The caller must call stop.
 // direct keeps the files out of the page cache.
 func Packed(ctx context.Context, dir string, direct bool, skip ...string) (stream io.Reader, stop func()) {
+	return piped(func(w io.Writer) error { return packDir(ctx, dir, w, packing{skip: skip, direct: direct}) })
+}
+
+func piped(write func(io.Writer) error) (stream io.Reader, stop func()) {
 	r, w := io.Pipe()
-	var packing sync.WaitGroup
-	packing.Go(func() {
+	var writing sync.WaitGroup
+	writing.Go(func() {
 		buffered := bufio.NewWriterSize(w, pipeBytes)
-		w.CloseWithError(cmp.Or(packDir(ctx, dir, buffered, direct, skip), buffered.Flush()))
+		w.CloseWithError(cmp.Or(write(buffered), buffered.Flush()))
 	})
 	return r, func() {
 		r.CloseWithError(context.Canceled)
-		packing.Wait()
+		writing.Wait()
 	}
 }
 
 // DirBytes estimates the length of the stream that [PackDir] would write.
-func DirBytes(dir string, skip ...string) (total int64, err error) {
+func DirBytes(dir string, skip ...string) (int64, error) { return dirBytes(dir, packing{skip: skip}) }
+
+func dirBytes(dir string, how packing) (total int64, err error) {
 	const entryBytes = 3 * 512 // a header, and the PAX header with the exact time
 	seen := map[[2]uint64]bool{}
-	err = walkDir(dir, skip, func(_ *cursor, e entry) error {
+	err = walkDir(dir, how, func(_ *cursor, e entry) error {
 		total += entryBytes
 		switch {
 		case !e.is(syscall.S_IFREG) || seen[e.identity]:
@@ -110,12 +126,16 @@ func (s skipping) list(d *directory) ([]string, error) {
 	return s.source.list(d)
 }
 
-func walkDir(dir string, skip []string, visit func(*cursor, entry) error) error {
+func walkDir(dir string, how packing, visit func(*cursor, entry) error) error {
 	c, err := newCursor(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(walk(skipping{c, skip}, func(e entry) error { return visit(c, e) }), c.close())
+	var shown source = skipping{c, how.skip}
+	if how.isExport {
+		shown = withoutLayers{shown}
+	}
+	return errors.Join(walk(shown, func(e entry) error { return visit(c, e) }), c.close())
 }
 
 func (c *cursor) list(d *directory) ([]string, error) {

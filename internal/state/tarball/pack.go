@@ -29,6 +29,7 @@ type entry struct {
 	storedBytes    int64  // less than size if there are holes
 	target         string // of a symbolic link
 	whiteout       bool   // it is the character device 0:0
+	literal        bool   // see literalRecord
 	xattrs         map[string]string
 	// identity is the same for all names of a file, and zero if it has only one.
 	identity [2]uint64
@@ -87,10 +88,23 @@ type packer struct {
 	out       *tar.Writer
 	firstName map[[2]uint64]place
 	buffer    []byte
+	// dirs counts the directories so far.
+	dirs         int
+	minHoleBytes int64
 }
 
 func newPacker(w io.Writer) *packer {
-	return &packer{out: tar.NewWriter(w), firstName: map[[2]uint64]place{}, buffer: make([]byte, bufferBytes)}
+	return &packer{
+		out: tar.NewWriter(w), firstName: map[[2]uint64]place{}, buffer: make([]byte, bufferBytes),
+		minHoleBytes: minHoleBytes,
+	}
+}
+
+func (e entry) header() *tar.Header {
+	return &tar.Header{
+		Format: tar.FormatPAX, Name: e.String(), Mode: int64(e.mode & 0o7777),
+		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime), PAXRecords: xattr.Records(e.xattrs),
+	}
 }
 
 // add writes an entry. It reads data only for a regular file's first name.
@@ -98,19 +112,23 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 	if err := ctx.Err(); err != nil || e.is(syscall.S_IFSOCK) {
 		return err
 	}
-	h := &tar.Header{
-		Format: tar.FormatPAX, Name: e.String(), Mode: int64(e.mode & 0o7777),
-		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime), PAXRecords: xattr.Records(e.xattrs),
-	}
+	h := e.header()
 	first, seen := p.firstName[e.identity]
 	if !seen && e.identity != [2]uint64{} {
 		p.firstName[e.identity] = e.place
 	}
+	if seen {
+		clear(h.PAXRecords)
+	}
+	if e.literal {
+		h.PAXRecords[literalRecord] = "1"
+	}
 	switch {
 	case seen:
-		h.Typeflag, h.Linkname, h.PAXRecords = tar.TypeLink, first.String(), nil
+		h.Typeflag, h.Linkname = tar.TypeLink, first.String()
 	case e.is(syscall.S_IFDIR):
 		h.Typeflag, h.Name = tar.TypeDir, h.Name+"/"
+		p.dirs++
 	case e.is(syscall.S_IFLNK):
 		h.Typeflag, h.Linkname = tar.TypeSymlink, e.target
 	case e.is(syscall.S_IFIFO):
@@ -119,11 +137,11 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 		h.Typeflag = tar.TypeChar
 	case !e.is(syscall.S_IFREG):
 		return errDevice
-	case e.size-e.storedBytes >= minHoleBytes:
+	case e.size-e.storedBytes >= p.minHoleBytes:
 		return p.addSparse(ctx, h, e.size, data)
 	default:
 		if runs := data.reserved(); len(runs) > 0 {
-			h.PAXRecords[reservedRecord] = listRuns(runs)
+			h.PAXRecords[reservedRecord] = listRuns(runs[:min(len(runs), maxListedRuns)]) // Only a layer's file can have more.
 		}
 		return p.addRun(ctx, h, data, 0, e.size)
 	}

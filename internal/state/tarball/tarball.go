@@ -20,6 +20,8 @@
 // A record lists the holes that a volume has reserved for the app, so that it still has that room after a restore.
 // For a file on a disk it lists all that is no hole, so that imported zeros are reserved too.
 //
+// export.go says how containers' layers travel beside the state in an export, and layer.go in what form.
+//
 // No goroutine outlives the call that started it.
 package tarball
 

@@ -74,13 +74,40 @@ const maxSkippedDirs = 1 << 18
 
 // unpack fills a tree from a stream, leaving out the contents of the skipped directories.
 func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
-	source := &countingReader{r: r}
-	u := unpacker{
-		tree: t, skip: skip, buffer: make([]byte, bufferBytes), source: source,
+	u := newUnpacker(t, skip)
+	return u.run(ctx, r, u.add)
+}
+
+func newUnpacker(t tree, skip []string) *unpacker {
+	return &unpacker{
+		tree: t, skip: skip, buffer: make([]byte, bufferBytes),
 		dirs: []unpackedDir{{directory: rootPlace.asDirectory(0)}}, numbers: map[place]int{rootPlace: 0},
 	}
-	in := tar.NewReader(source)
-	for ctx.Err() == nil {
+}
+
+// run gives add each entry of a stream.
+func (u *unpacker) run(
+	ctx context.Context, r io.Reader, add func(context.Context, *tar.Header, io.Reader) error,
+) error {
+	u.source = &countingReader{r: r}
+	err := eachEntry(u.source, func(h *tar.Header, data io.Reader) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := add(ctx, h, data); err != nil {
+			return fmt.Errorf("%.4096s: %w", h.Name, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return u.finish(ctx)
+}
+
+// eachEntry reads one tar up to its end marker. use must read all of each entry's bytes, or those would pass for that.
+func eachEntry(source *countingReader, use func(h *tar.Header, data io.Reader) error) error {
+	for in := tar.NewReader(source); ; {
 		before := source.bytes
 		h, err := in.Next()
 		if errors.Is(err, io.EOF) {
@@ -88,16 +115,20 @@ func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
 			if source.bytes-before < endMarkerBytes {
 				return fmt.Errorf("the archive has no end marker: %w", io.ErrUnexpectedEOF)
 			}
-			return u.finish(ctx)
+			return nil
+		}
+		if err == nil {
+			err = use(h, in)
 		}
 		if err != nil {
 			return err
 		}
-		if err := u.add(ctx, h, in); err != nil {
-			return fmt.Errorf("%.4096s: %w", h.Name, err)
-		}
 	}
-	return ctx.Err()
+}
+
+func discardEntry(data io.Reader) error {
+	_, err := io.Copy(io.Discard, data)
+	return err
 }
 
 const endMarkerBytes = 1024

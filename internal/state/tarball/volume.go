@@ -1,6 +1,7 @@
 package tarball
 
 import (
+	"archive/tar"
 	"cmp"
 	"context"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -29,7 +31,14 @@ type Options struct {
 // Import adds a stream's files to a view's tree.
 func Import(ctx context.Context, view *volume.View, r io.Reader, o Options) error {
 	t := &volumeTree{view: view, now: o.Now, root: cmp.Or(o.Into, volume.RootInode), layersDir: o.LayersDir}
-	if err := unpack(ctx, r, t, o.Skip); err != nil {
+	u := newUnpacker(t, o.Skip)
+	add := func(ctx context.Context, h *tar.Header, data io.Reader) error {
+		if h.Typeflag == typeLayer {
+			return t.addLayer(ctx, h.Name, data)
+		}
+		return u.add(ctx, h, data)
+	}
+	if err := u.run(ctx, r, add); err != nil {
 		return fmt.Errorf("import: %w", err)
 	}
 	return nil
@@ -82,6 +91,13 @@ func (t *volumeTree) allowsWhiteoutsIn(d *directory) bool {
 	return err == nil && t.view.IsWithin(t.inodeOf(d), layers.Inode)
 }
 
+func (t *volumeTree) whyNoWhiteoutIn(d *directory) error {
+	if t.layersDir == "" && d.depth == 1 && d.name == layers.Dir {
+		return errNoLayers
+	}
+	return errDevice
+}
+
 func (t *volumeTree) inodeOf(d *directory) volume.Inode { return cmp.Or(d.inode, t.root) }
 
 func (t *volumeTree) lookup(at place) (volume.Attr, error) {
@@ -104,7 +120,7 @@ func (t *volumeTree) makeDir(d *directory) error {
 
 func (t *volumeTree) create(e entry) error {
 	if e.whiteout && !t.allowsWhiteoutsIn(e.dir) {
-		return errDevice
+		return t.whyNoWhiteoutIn(e.dir)
 	}
 	// A string from a tar header shares its memory with the whole header, which may have a megabyte.
 	attr, err := t.view.Create(t.inodeOf(e.dir), e.name, volume.NewFile{Mode: e.mode, Target: strings.Clone(e.target)}, t.now)
@@ -152,8 +168,14 @@ func (t *volumeTree) setAttrs(e entry) error {
 // Export writes the tree under a view's RootInode or SystemInode as a stream. Nothing may
 // write to the view meanwhile. The same tree always gives the same bytes.
 func Export(ctx context.Context, view *volume.View, root volume.Inode, w io.Writer) error {
-	p, t := newPacker(w), &volumeTree{view: view, root: root}
-	err := walk(t, func(e entry) error { return p.add(ctx, e, volumeFile{view, t.current}) })
+	t := &volumeTree{view: view, root: root}
+	return export(ctx, t, t, w)
+}
+
+// export writes the part of a tree that is shown.
+func export(ctx context.Context, t *volumeTree, shown source, w io.Writer) error {
+	p := newPacker(w)
+	err := walk(shown, func(e entry) error { return p.add(ctx, e, volumeFile{t.view, t.current}) })
 	if err == nil {
 		err = p.out.Close()
 	}
