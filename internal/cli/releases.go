@@ -36,8 +36,7 @@ func addRolloutFlags(cmd *cobra.Command) *admin.Rollout {
 	// Off by default, since a release with a wrong `state` would serve from an empty store. It gets past a false alarm, so use it if
 	// the app only opens its files later, or the change of directories is meant. No gain was measured. See journal/wrong-state.md.
 	cmd.Flags().BoolVar(&rollout.Force, "force", false,
-		"let the release serve even if its app seems to ignore the existing state, its spec gives up a state directory, "+
-			"or it must stop a streamed write")
+		"let the release serve even if its app seems to ignore the existing state, or its spec gives up a state directory")
 	return &rollout
 }
 

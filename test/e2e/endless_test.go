@@ -98,7 +98,7 @@ func TestEndlessAnswersPassThroughAnyGatewayAndBlockNoMove(t *testing.T) {
 		}
 	}
 
-	// A write that never ends is given up on at its deadline, and then holds up no forced move.
+	// A write that never ends is given up on at its deadline, and then holds up no move.
 	for _, node := range c.Nodes() {
 		c.Eventually("a write to be given up on", func() error {
 			if retry := s.Send(node.Name, "POST /events", "", "Idempotency-Key", node.Name); retry.Status != http.StatusServiceUnavailable && retry.Status != http.StatusGatewayTimeout {
@@ -110,21 +110,11 @@ func TestEndlessAnswersPassThroughAnyGatewayAndBlockNoMove(t *testing.T) {
 			return errors.New("its retry still waits")
 		})
 	}
-	c.Run("move", s.Name, "--primary", "rome", "--force")
+	c.Run("move", s.Name, "--primary", "rome")
 	for _, events := range open {
 		events.awaitInterruption()
 	}
 	s.Expect("409 in-doubt", "rome-1", "POST /events", "", "Idempotency-Key", "rome-1")
-
-	// A read's stream holds up no move at all.
-	open = open[:0]
-	for _, request := range []string{"GET /events", "GET /events?type=text/plain"} {
-		open = append(open, subscribe(t, s, "london-1", request))
-	}
-	c.Run("move", s.Name, "--primary", "london")
-	for _, events := range open {
-		events.awaitInterruption()
-	}
 	for _, e := range c.Events(s.Name) {
 		if e.Kind == "app-failed" {
 			t.Errorf("a stream cost the app its life: %s", e.Message)

@@ -47,7 +47,11 @@ func TestAWriteAnsweredWithEventsThatAMoveStopsHalfWayIsInDoubt(t *testing.T) {
 			head, err := http.DefaultTransport.RoundTrip(request)
 			s.Cluster.Must(err)
 			defer head.Body.Close()
-			s.Cluster.Run("move", s.Name, "--primary", "newyork", "--force")
+			move := []string{"move", s.Name, "--primary", "newyork"}
+			if how == "chunks" { // Only events pass for a subscription, so this one would be waited for.
+				move = append(move, "--force")
+			}
+			s.Cluster.Run(move...)
 			if _, err := io.ReadAll(head.Body); err == nil {
 				t.Error("the answer looks whole")
 			}

@@ -13,11 +13,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -33,9 +36,12 @@ func newPolled(t *testing.T, more string) *polled {
 	return newPolledWith(t, "limits: {request_timeout: 1h}\n"+more)
 }
 
-func newPolledWith(t *testing.T, more string) *polled {
+func newPolledWith(t *testing.T, more string, edits ...func(*spec.Spec)) *polled {
 	text := strings.NewReplacer("sleep: 3s", "sleep: never", `"GET /"`, `"GET /stalls"`).Replace(marketSpec) + more
 	c := &polled{cluster: newCluster(t, 1, 4), spec: testkit.Must(spec.Parse("market.yaml", []byte(text)))}
+	for _, edit := range edits {
+		edit(&c.spec)
+	}
 	c.create(c.spec)
 	c.findRoles()
 	return c
@@ -254,38 +260,62 @@ func TestAMoveThatOverlappingWritesDelayRefusesNoOther(t *testing.T) {
 	})
 }
 
-func TestOnlyForceStopsAStreamedWriteThatOutlastsTheWaitForIt(t *testing.T) {
+func TestNoClientBlocksAnOrderWithEndlessWritesAndNoneIsStoppedEarlyOrInSilence(t *testing.T) {
 	t.Parallel()
-	commands := map[string]func(c *polled, force bool) error{
-		"move": func(c *polled, force bool) error {
-			request := mover.Request{Verb: mover.MovePrimary, Site: c.backup.Site, Force: force}
+	awaitMove := func(c *polled) {
+		testkit.Polling{Every: time.Second, For: 3 * app.LongestWrite}.Await(c.t, "the move", func() bool {
+			return c.count("write-interrupted") > 0
+		})
+		c.await("the next primary", func(s status.Service) bool { return s.Primary.Node == c.backup.Name })
+	}
+	orders := map[string]func(c *polled) error{
+		"move": func(c *polled) error {
+			request := mover.Request{Verb: mover.MovePrimary, Site: c.backup.Site}
 			return c.backup.operator.Change(c.t.Context(), serviceName, request, func(operator.Progress) {})
 		},
-		"deploy": func(c *polled, force bool) error {
+		"deploy": func(c *polled) error {
 			next := c.spec
 			next.Env = map[string]string{"NUMBER": "2"}
-			code := &release.Code{Spec: next, ImageDigest: "sha256:0"}
-			request := release.Request{ID: fmt.Sprint(force), Code: code, Unrehearsed: true, Forced: force}
+			request := release.Request{ID: "2", Code: &release.Code{Spec: next, ImageDigest: "sha256:0"}, Unrehearsed: true}
 			_, err := c.backup.operator.Deploy(c.t.Context(), serviceName, request, func(operator.Progress) {})
 			return err
 		},
+		"drain": func(c *polled) error {
+			c.registry.editNode(int(c.primary.Name[0]-'a'), func(n *catalog.Node) { n.Draining = true })
+			awaitMove(c)
+			return nil
+		},
+		"pin": func(c *polled) error {
+			pin := placement.Order{Verb: placement.Pin, Site: c.backup.Site}
+			_, err := c.backup.operator.Placement(c.t.Context(), serviceName, pin)
+			awaitMove(c)
+			return err
+		},
 	}
-	for name, command := range commands {
+	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				c := newPolledWith(t, "")
-				whole := c.begin(http.MethodPost, importPath, time.Hour)
-				err := command(c, false)
-				saysWhy := c.count("plan-abandoned") == 1 || strings.Contains(fmt.Sprint(err), "--force")
-				if err == nil || !saysWhy {
-					t.Errorf("without force: %v", err)
+				c := newPolledWith(t, "", func(s *spec.Spec) {
+					if name == "pin" {
+						s.Placement = spec.PlacementAuto
+					}
+				})
+				endless := c.begin(http.MethodPost, importPath, time.Hour)
+				finite := c.begin(http.MethodPost, importPath, 4*time.Minute)
+				time.Sleep(time.Minute)
+				opening, stop := context.WithCancel(t.Context())
+				defer stop()
+				c.processes.Go(func() {
+					for notify.Sleep(opening, 100*time.Second) {
+						c.begin(http.MethodPost, importPath, time.Hour)
+					}
+				})
+				testkit.Check(t, order(c))
+				if !<-finite || <-endless {
+					t.Error("the import that would have ended was stopped, or the other looks whole")
 				}
-				if len(whole) > 0 || !c.tryToBook(c.backup, "meanwhile") {
-					t.Fatal("the import was stopped, or other writes are")
-				}
-				testkit.Check(t, command(c, true))
-				if <-whole {
-					t.Error("the import looks whole")
+				if c.count("write-interrupted") == 0 {
+					t.Error("no event tells of the stopped imports")
 				}
 			})
 		})

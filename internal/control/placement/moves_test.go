@@ -60,6 +60,12 @@ func TestAMoveWaitsForAStreamedWrite(t *testing.T) {
 	w.expect(strongCrowd, placement.Move, "b1")
 }
 
+func TestNoStreamedWriteDefeatsAPin(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.planner.Memory.Orders.Pin, w.StreamsWrite = "b1", true
+	w.expect(nil, placement.Move, "b1")
+}
+
 func TestAPinWaitsForAScheduledJob(t *testing.T) {
 	w := newWorld(t, "a1", "b1")
 	w.planner.Memory.Orders.Pin, w.RunsJob = "b1", true

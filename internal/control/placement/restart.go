@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -41,10 +42,11 @@ func (r Restart) price(moveCost, trips float64) float64 {
 // whyNotFor says why the app is not restarted for a gain so small, however long that lasts. It is
 // empty if it may be. Waits do not show all that is lost with a stream, or with a slow app's memory.
 func (r Restart) whyNotFor(gain float64) string {
+	isOrdered := math.IsInf(gain, 1)
 	switch {
 	case r.RunsJob:
 		return "a command or a scheduled job is running"
-	case r.StreamsWrite:
+	case r.StreamsWrite && !isOrdered: // Any client can keep one open, so it must not defeat a pin.
 		return "a write is streaming its response"
 	case gain > oneClient:
 	case r.Start+r.Stop >= slowRestart:

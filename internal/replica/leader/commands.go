@@ -81,7 +81,10 @@ func (l *Leader) Finishing() bool { return l.finishing.Load() }
 
 // HandOver makes another full copy the primary. If it succeeds, the term is about to end.
 // It waits for long writes past ctx's deadline, but only until patience ends or the node begins to stop.
-func (l *Leader) HandOver(ctx, patience context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
+func (l *Leader) HandOver(
+	ctx, patience context.Context, to id.Node, swap driver.Swap, why string,
+	drainTimeout time.Duration, policy drain.Policy,
+) error {
 	patience, stop := notify.Either(patience, l.cfg.Shutdown.begun)
 	defer stop()
 	p, sparesJobs := l.Primary(), l.SparesJobs(to)
@@ -96,7 +99,7 @@ func (l *Leader) HandOver(ctx, patience context.Context, to id.Node, swap driver
 		ctx = l.ctx // the caller's deadline does not allow for that
 	}
 	return l.inTurn(ctx, lifecycle.HandOver, func() error {
-		return l.handOver(ctx, patience, handover{to, swap, why, drainTimeout, sparesJobs, l.movePolicy(to)})
+		return l.handOver(ctx, patience, handover{to, swap, why, drainTimeout, sparesJobs, policy})
 	})
 }
 
@@ -107,11 +110,11 @@ func (l *Leader) StepDown(ctx, patience context.Context, why error, fits func(id
 	return l.stepDown(ctx, patience, handover{why: why.Error()}, fits)
 }
 
-// Retreat is StepDown for a primary that can still serve. It gives way to a command, a scheduled job or a write.
+// Retreat is StepDown for a primary that can still serve. It gives way to a command or a scheduled job.
 func (l *Leader) Retreat(ctx, patience context.Context, why error, fits func(id.Node) bool) error {
 	patience, stop := notify.Either(patience, l.cfg.Shutdown.begun)
 	defer stop()
-	return l.stepDown(ctx, patience, handover{why: why.Error(), sparesJobs: true, policy: drain.SpareWrites}, fits)
+	return l.stepDown(ctx, patience, handover{why: why.Error(), sparesJobs: true, policy: drain.AwaitOrGiveWay}, fits)
 }
 
 func (l *Leader) stepDown(ctx, patience context.Context, h handover, fits func(id.Node) bool) (err error) {
@@ -338,7 +341,7 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	var err error
 	if next != nil {
 		draining, stop := notify.Either(ctx, l.cfg.Shutdown.begun)
-		plan := drain.Plan{Purpose: drain.Deploy, Policy: deployPolicy(next.Release), Hold: timeout}
+		plan := drain.Plan{Purpose: drain.Deploy, Policy: drain.AwaitOrGiveWay, Hold: timeout}
 		_, resume, err = l.drain(draining, l.cfg.Shutdown.begun, p, plan)
 		stop()
 	} else if p.IsBusy() || p.IsStarting() { // Sleep can wait.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/primary"
@@ -45,21 +44,3 @@ func (l *Leader) mayPutOffJobs(to id.Node) bool {
 	return l.cfg.Store.Plan().Primary == to || last == nil || time.Since(*last) > jobPatience
 }
 
-// movePolicy says what a move or a drain to that node does about a write that goes on streaming its response.
-func (l *Leader) movePolicy(to id.Node) drain.Policy {
-	switch plan := l.cfg.Store.Plan(); {
-	case plan.Forced:
-		return drain.StopOverdue
-	case plan.Primary == to && plan.Reason != "": // Only a planner gives one.
-		return drain.SpareAll
-	}
-	return drain.SpareWrites
-}
-
-// deployPolicy is the same for a release. One may be forced for other reasons, so even then the write gets its time.
-func deployPolicy(next release.Release) drain.Policy {
-	if next.IsForced() || next.Power() != "" {
-		return drain.AwaitOverdue
-	}
-	return drain.SpareWrites
-}

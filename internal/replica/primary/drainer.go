@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ const (
 	// writePoll is how often a drain looks whether the running writes have been answered.
 	writePoll = 5 * time.Millisecond
 )
+
+const eventWriteInterrupted = "write-interrupted"
 
 var errNothingCommits = errors.New("what the app has written is not committing")
 
@@ -74,9 +77,28 @@ func (p *Primary) Drain(ctx context.Context, order DrainOrder) (_ context.Contex
 		case drain.AwaitCommits:
 			waited, err = p.drains.awaitBacklog()
 		case drain.Done:
+			stopsApp := order.Purpose == drain.Stop || order.Purpose != drain.Pause && step.Err == nil
+			if stopsApp {
+				p.reportLateWrites()
+			}
 			return ctx, resume, step.Err
 		}
 	}
+}
+
+// reportLateWrites tells the tenant of those that a drain has gone ahead without.
+func (p *Primary) reportLateWrites() {
+	const maxPaths = 3
+	var paths []string
+	p.drains.tell(func() { paths = p.drains.writes.LatePaths() })
+	count := len(paths)
+	if count == 0 {
+		return
+	}
+	paths = slices.Compact(paths)
+	p.cfg.Report(eventWriteInterrupted, fmt.Sprintf(
+		"the app is to be stopped while writes still stream their responses (%d, at paths such as %.100q); "+
+			"any that is not a subscription may be left half done", count, paths[:min(len(paths), maxPaths)]))
 }
 
 // IsBusy reports whether a drain would first have to wait for long writes, or for the app's start.
@@ -160,13 +182,16 @@ func (d *drainer) hasOverdue() bool {
 	return d.is(func() bool { return d.writes.Late()[drain.Overdue] > 0 })
 }
 
-// beginLate is [drain.Writes.BeginLate].
-func (d *drainer) beginLate(kind drain.Lateness) (end func()) {
-	d.tell(func() { d.writes.BeginLate(kind) })
-	return func() {
-		d.tell(func() { d.writes.EndLate(kind) })
-		d.commits.progress.Broadcast()
-	}
+// setLate is [drain.Writes.SetLate].
+func (d *drainer) setLate(w *drain.Write, kind drain.Lateness) {
+	d.tell(func() { d.writes.SetLate(w, kind) })
+	d.commits.progress.Broadcast()
+}
+
+// endLate is [drain.Writes.EndLate].
+func (d *drainer) endLate(w *drain.Write) {
+	d.tell(func() { d.writes.EndLate(w) })
+	d.commits.progress.Broadcast()
 }
 
 func (d *drainer) longWrites() (count int) {

@@ -48,7 +48,7 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, r
 	// A subscription is not meant to end, so its client's leaving is its only end. It may also be a job that reports its
 	// progress, so it is kept from readers like any other write.
 	untilLimit, endWork := untilOverdue, func() {}
-	isSubscription := response.IsSubscription(req.Method)
+	isSubscription, isEvents := response.IsSubscription(req.Method), exchange.IsEvents(response.Header)
 	if !isSubscription {
 		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.viewer.linger()
 	} else if p.cfg.Spec.ReaderKind() != spec.ReadersNone {
@@ -57,10 +57,15 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, r
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
 	over, markOver := context.WithCancel(current.streams)
 	overdue := time.AfterFunc(untilOverdue, func() {
-		if !app.AllowsLongWrites(p.cfg.Spec) {
+		kind, mayBeLong := drain.Overdue, app.AllowsLongWrites(p.cfg.Spec)
+		if !mayBeLong {
 			w.settle(ledger.Record{State: ledger.Running})
 		}
-		w.followLate(over, isSubscription)
+		// Events that go on for longer than the spec lets any write take are a subscription by another method.
+		if isSubscription || !mayBeLong && isEvents {
+			kind = drain.Subscription
+		}
+		w.followLate(over, kind)
 		releaseDrain()
 	})
 	limit := time.AfterFunc(untilLimit, func() { w.settle(ledger.Record{State: ledger.Running}); markOver() })
@@ -88,20 +93,14 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, r
 }
 
 // followLate keeps drains told of a write that is overdue, until its end has left. over ends at its limit.
-func (w *followedWrite) followLate(over context.Context, isSubscription bool) {
-	kind := drain.Overdue
-	if isSubscription {
-		kind = drain.Subscription
-	}
-	end := w.p.drains.beginLate(kind)
+func (w *followedWrite) followLate(over context.Context, kind drain.Lateness) {
+	w.p.drains.setLate(&w.drained, kind)
 	go func() {
+		defer w.p.drains.endLate(&w.drained)
 		<-over.Done()
 		if kind == drain.Overdue && !notify.Closed(w.ended) {
-			endOverdue := end
-			end = w.p.drains.beginLate(drain.Endless)
-			endOverdue()
+			w.p.drains.setLate(&w.drained, drain.Endless)
 		}
-		defer end()
 		<-w.ended
 		brief, cancel := context.WithTimeout(w.p.ctx, lastCommitTimeout)
 		defer cancel()

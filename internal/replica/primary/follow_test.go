@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -138,27 +139,32 @@ func TestReadersGiveWayToThePrimaryBesideASubscriptionOnAWriteRoute(t *testing.T
 	}
 }
 
-func TestOnlyADrainThatMayStopAStreamedWriteSucceedsBesideIt(t *testing.T) {
+func TestADrainWaitsForAStreamedWriteByItsPolicyAndReportsOneThatItStops(t *testing.T) {
 	const timeout, limit = 30 * time.Second, app.LongestWrite
 	for _, c := range []struct {
-		method string
-		policy drain.Policy
-		want   error
-		after  time.Duration
+		method   string
+		policy   drain.Policy
+		patience time.Duration
+		want     error
+		after    time.Duration
 	}{
-		{http.MethodPost, drain.SpareWrites, drain.ErrStillWriting, limit},
-		{http.MethodPost, drain.SpareAll, drain.ErrStillWriting, limit},
-		{http.MethodPost, drain.AwaitOverdue, nil, limit},
-		{http.MethodPost, drain.StopOverdue, nil, timeout},
-		{http.MethodGet, drain.SpareWrites, nil, timeout},
-		{http.MethodGet, drain.SpareAll, drain.ErrStillWriting, timeout},
+		{http.MethodPost, drain.AwaitOrGiveWay, time.Hour, nil, limit},
+		{http.MethodPost, drain.AwaitOrGiveWay, time.Minute, drain.ErrGaveWay, time.Minute},
+		{http.MethodPost, drain.SpareAll, time.Hour, drain.ErrStillWriting, limit},
+		{http.MethodPost, drain.AwaitOverdue, time.Hour, nil, limit},
+		{http.MethodPost, drain.AwaitOverdue, time.Minute, nil, time.Minute},
+		{http.MethodPost, drain.StopOverdue, time.Hour, nil, timeout},
+		{http.MethodGet, drain.AwaitOrGiveWay, time.Hour, nil, timeout},
+		{http.MethodGet, drain.SpareAll, time.Hour, drain.ErrStillWriting, timeout},
 	} {
 		withRig(t, func(r *rig) {
 			ctx, began := r.t.Context(), time.Now()
+			patience, cancel := context.WithTimeout(ctx, c.patience)
+			defer cancel()
 			s := r.subscribe(r.sendKeyed("a", c.method, "/stream"))
 			move := func() error {
 				plan := drain.Plan{Purpose: drain.Handover, Policy: c.policy, Hold: drain.LongestHold}
-				_, resume, err := r.primary.Drain(ctx, DrainOrder{plan, ctx, ctx, ctx, ctx})
+				_, resume, err := r.primary.Drain(ctx, DrainOrder{plan, ctx, patience, ctx, ctx})
 				resume()
 				return err
 			}
@@ -166,10 +172,16 @@ func TestOnlyADrainThatMayStopAStreamedWriteSucceedsBesideIt(t *testing.T) {
 			if err := move(); !errors.Is(err, c.want) || other.Stop() || time.Since(began) > c.after+time.Second {
 				t.Errorf("%+v: after %v, got %v", c, time.Since(began), err)
 			}
+			if isTold := r.toldOfStop.Swap(0) == 1; isTold != (c.want == nil) {
+				t.Errorf("%+v: that the tenant is told of a stopped write is %v", c, isTold)
+			}
 			testkit.Check(r.t, s.app.Close())
 			s.expect("end")
 			<-time.After(aMoment)
 			testkit.Check(r.t, move())
+			if r.toldOfStop.Load() > 0 {
+				t.Errorf("%+v: a write that has ended is reported", c)
+			}
 		})
 	}
 }

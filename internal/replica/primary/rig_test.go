@@ -100,6 +100,7 @@ type rig struct {
 	slowConfirm     atomic.Bool // the next one is never answered
 	farQuorum       atomic.Bool // each takes farRoundTrip
 	toldOfLock      atomic.Int32
+	toldOfStop      atomic.Int32
 	launches        atomic.Int32
 	extraPasses     atomic.Int32 // over the files, between cuts
 	inApp           atomic.Int32
@@ -180,7 +181,10 @@ func (r *rig) failOver() {
 		},
 		RoomForWrite: func(*exchange.Request) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
 		RoomForStart: r.roomForStart,
-		Report: func(_, message string) {
+		Report: func(kind, message string) {
+			if kind == eventWriteInterrupted {
+				r.toldOfStop.Add(1)
+			}
 			if message == keptLockMessage {
 				r.toldOfLock.Add(1)
 			}

@@ -78,6 +78,19 @@ func (r *Reconciler) cutOff(g mover.Group, member id.Node) bool {
 		!r.reachesEnough(g, member, func(node id.Node) bool { return slices.Contains(alive, node) })
 }
 
+// drainPolicy says what a handover to that node does about a write that goes on streaming its response.
+func (r *Reconciler) drainPolicy(to mover.Node) drain.Policy {
+	plan := r.cfg.Store.Plan()
+	isPlanners := plan.Primary == to.Name && plan.Reason != ""
+	switch {
+	case plan.Forced:
+		return drain.StopOverdue
+	case isPlanners && to.Site != r.planning.Memory.Orders.Pin:
+		return drain.SpareAll
+	}
+	return drain.AwaitOrGiveWay
+}
+
 // handOver runs a handover, which may wait for minutes for a client's long write, a job or the app's start.
 // That wait gives way to a repair or an operator's request, and the handover begins again afterwards (I11).
 func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) error) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
-	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
@@ -107,7 +106,7 @@ func (r *Rollout) attempt(pending release.Release) error {
 	early := r.warmUp(pending, change)
 	r.enter("starting the new release", "release-switching", pending)
 	err = r.switchTo(pending, succession, check)
-	if err != nil && early && !errors.Is(err, drain.ErrStillWriting) {
+	if err != nil && early {
 		// The wait may be at fault, so the next attempt has none.
 		r.cfg.Store.Standby.StandDown()
 		return errors.New("after an early start: " + err.Error())
@@ -202,9 +201,6 @@ func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succes
 	// The last attempt to drain waits for as long as an ordinary write may take.
 	for _, timeout := range append(leader.DrainTimeouts[:], r.history().Current().Spec.Limits.RequestTimeout+commitTimeout) {
 		err = r.cfg.Leader.Replace(r.ctx, trial, timeout)
-		if errors.Is(err, drain.ErrStillWriting) {
-			return &operator.AppError{Err: err}
-		}
 		if !errors.Is(err, leader.ErrUndrained) {
 			break
 		}

@@ -28,9 +28,8 @@ var (
 	ErrUndrained = errors.New("the running writes did not finish")
 	// ErrGaveWay is the same, for a drain that could have waited longer.
 	ErrGaveWay = errors.New("something more urgent cannot wait for the app's start or its long writes")
-	// ErrStillWriting is an ErrUndrained that another try would soon meet again.
-	ErrStillWriting = fmt.Errorf("%w: one is still streaming its response, and may be half done; "+
-		"try again when it has ended, or with --force, which stops it", ErrUndrained)
+	// ErrStillWriting is an ErrUndrained that another try would soon meet again. Only [SpareAll] gives it.
+	ErrStillWriting = fmt.Errorf("%w: one is still streaming its response", ErrUndrained)
 )
 
 // Purpose is what a drain is for.
@@ -55,13 +54,14 @@ const (
 type Policy int
 
 const (
-	// AwaitOverdue waits for it for as long as any write may take, and then stops it.
+	// AwaitOverdue waits for it for as long as any write may take, or until patience ends, and then stops it.
+	// It does not wait for a [Subscription].
 	AwaitOverdue Policy = iota
 	// StopOverdue does not wait.
 	StopOverdue
-	// SpareWrites waits, and then gives up the drain. It stops a [Subscription], whose client will open it again.
-	SpareWrites
-	// SpareAll gives way to that too. It is for a move that nobody has ordered.
+	// AwaitOrGiveWay is AwaitOverdue for a drain that will be tried again, and so gives way if patience ends.
+	AwaitOrGiveWay
+	// SpareAll waits, and then gives up the drain. Any client could block it, so it is only for the planner's own moves.
 	SpareAll
 )
 
@@ -162,7 +162,7 @@ func (d *Drain) Next(now time.Duration, f Facts) Step {
 		if d.plan.Purpose == Pause {
 			return d.hold(f)
 		}
-		if d.mustSpare(now, f) {
+		if d.mustSpare(f) {
 			return d.spare(f)
 		}
 		d.state = waitingOpen
@@ -172,7 +172,7 @@ func (d *Drain) Next(now time.Duration, f Facts) Step {
 			d.err = ErrGaveWay
 			return d.conclude(f)
 		}
-		if d.mustSpare(now, f) {
+		if d.mustSpare(f) {
 			return d.spare(f)
 		}
 		return d.hold(f)
@@ -225,7 +225,7 @@ func (d *Drain) awaitCommits() Step {
 func (d *Drain) afterHold(now time.Duration, f Facts) Step {
 	switch {
 	case d.plan.Purpose == Pause:
-	case d.mustSpare(now, f):
+	case d.mustSpare(f):
 		return d.spare(f)
 	case f.StartIsCut && !d.wentBackForStart && d.canWait(now, f):
 		d.state, d.wentBackForStart = reopening, true
@@ -242,9 +242,11 @@ func (d *Drain) canWait(now time.Duration, f Facts) bool {
 }
 
 // mustSpare reports whether there is a write that the drain may neither stop nor wait for.
-func (d *Drain) mustSpare(now time.Duration, f Facts) bool {
-	hasWrite := f.Late[Endless] > 0 || f.Late[Overdue] > 0 && !d.canWait(now, f)
-	return d.plan.Policy == SpareWrites && hasWrite || d.plan.Policy == SpareAll && f.Late != Late{}
+func (d *Drain) mustSpare(f Facts) bool {
+	if d.plan.Policy == SpareAll {
+		return f.Late != Late{}
+	}
+	return d.plan.Policy == AwaitOrGiveWay && f.OutOfPatience && f.Late[Overdue] > 0
 }
 
 func (d *Drain) spare(f Facts) Step {

@@ -65,10 +65,11 @@ func TestEveryDrainEndsAndSucceedsOnlyAtRest(t *testing.T) {
 			fail("it has succeeded beside running writes")
 		case succeeded && !f.NodeStopping && plan.Policy == SpareAll && f.Late != Late{}:
 			fail("a move that nobody has ordered stops a stream on a write route")
-		case succeeded && !f.NodeStopping && plan.Policy == SpareWrites && f.Late[Overdue]+f.Late[Endless] > 0:
-			fail("it stops a write half way")
-		case plan.Policy < SpareWrites && errors.Is(step.Err, ErrStillWriting):
-			fail("it spares a write that it must stop")
+		case succeeded && !f.NodeStopping && plan.Policy == AwaitOrGiveWay && f.Late[Overdue] > 0 &&
+			now <= plan.LongestWrite:
+			fail("it stops a write that it could have waited for")
+		case plan.Policy != SpareAll && errors.Is(step.Err, ErrStillWriting):
+			fail("a client blocks a drain that somebody has ordered")
 		case succeeded && plan.Purpose == Stop && !committed:
 			fail("the node may stop before the last cut has committed")
 		case plan.Purpose == Stop && errors.Is(step.Err, ErrGaveWay):

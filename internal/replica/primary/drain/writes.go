@@ -22,7 +22,7 @@ const (
 	// Overdue is within the time that any write may take, and Endless past it.
 	Overdue Lateness = iota
 	Endless
-	// Subscription is a GET that is answered with events, and so is not meant to end.
+	// Subscription is answered with events, and is taken not to be meant to end.
 	Subscription
 )
 
@@ -35,8 +35,8 @@ type Writes struct {
 	running set
 	// long has those that are streaming their responses or look like long polls, until no hold need wait for them.
 	long set
-	// late counts those that have outlasted that.
-	late Late
+	// late has those that have outlasted that, by their [Lateness].
+	late [len(Late{})]set
 	// awaitedPaths has the paths of the long writes that are being waited for, or is nil.
 	awaitedPaths map[string]bool
 }
@@ -77,14 +77,37 @@ func (ws *Writes) BeginStream(w *Write) {
 // EndStream notes that a write's stream has ended, or is overdue.
 func (ws *Writes) EndStream(w *Write) { delete(ws.long, w) }
 
-// BeginLate counts a write as late, until [Writes.EndLate].
-func (ws *Writes) BeginLate(kind Lateness) { ws.late[kind]++ }
+// SetLate notes how late a write is, until [Writes.EndLate].
+func (ws *Writes) SetLate(w *Write, kind Lateness) {
+	ws.EndLate(w)
+	ws.late[kind].add(w)
+}
 
-// EndLate undoes one call of BeginLate.
-func (ws *Writes) EndLate(kind Lateness) { ws.late[kind]-- }
+// EndLate notes that the end of a late write has left.
+func (ws *Writes) EndLate(w *Write) {
+	for _, late := range ws.late {
+		delete(late, w)
+	}
+}
 
 // Late returns how many are late.
-func (ws *Writes) Late() Late { return ws.late }
+func (ws *Writes) Late() (counts Late) {
+	for kind, late := range ws.late {
+		counts[kind] = len(late)
+	}
+	return counts
+}
+
+// LatePaths returns the path of each late write, in order.
+func (ws *Writes) LatePaths() (paths []string) {
+	for _, late := range ws.late {
+		for w := range late {
+			paths = append(paths, w.Path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
 
 // Long returns how many are long.
 func (ws *Writes) Long() int { return len(ws.long) }
