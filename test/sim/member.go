@@ -18,7 +18,6 @@ const (
 	// Ticks come ten times as often as in production, so that a run sees many copies suspended.
 	tickInterval = 100 * time.Millisecond
 	pollInterval = 2 * time.Millisecond
-	drainTimeout = time.Second
 )
 
 var errFailed = errors.New("it was made to fail")
@@ -339,51 +338,10 @@ func (m *member) performAsLeader(l *lifecycle.Leader, a lifecycle.Action) {
 		m.stepDown()
 		outcome = errFailed // if it succeeds, the term ends anyway
 	case lifecycle.Sleep:
-		m.drain(l, func() { l.Done(m.n.now(), a.Kind, nil) })
+		m.drain(l, drain.Pause, func() { l.Done(m.n.now(), a.Kind, nil) })
 		return
 	}
 	l.Done(m.n.now(), a.Kind, outcome)
-}
-
-// drain is the body of a Sleep or a Deploy.
-func (m *member) drain(l *lifecycle.Leader, finish func()) {
-	p := m.primary
-	if p == nil {
-		finish()
-		return
-	}
-	course := drain.Begin(p.now(), drain.Plan{Purpose: drain.Deploy, Hold: drainTimeout})
-	var next func(error)
-	next = func(failure error) {
-		switch step := course.Next(p.now(), drain.Facts{Err: failure, Ended: m.primary != p}); step.Kind {
-		case drain.AwaitWrites: // No write here is long.
-			next(nil)
-		case drain.Hold:
-			m.holdWrites(p, step.Timeout, next)
-		case drain.Done:
-			if step.Err != nil || !l.Drained() {
-				p.later(time.Microsecond, func() error { p.pipeline.Resume(p.now()); return nil })
-			}
-			finish()
-		default:
-			m.w.failf("%s is to take the step %+v in a drain that has nothing to wait for", m.n.name, step)
-		}
-	}
-	next(nil)
-}
-
-// holdWrites shuts a primary's gate, and waits for its last cut to be applied.
-func (m *member) holdWrites(p *primary, timeout time.Duration, then func(error)) {
-	deadline := m.w.now + timeout
-	p.later(0, func() error { p.pipeline.Drain(p.now()); return nil })
-	drained := func() bool { return m.primary == p && p.pipeline.Drained() && m.appliedAll() }
-	m.await(func() bool { return drained() || m.w.now >= deadline || m.primary != p }, func() {
-		if drained() {
-			then(nil)
-		} else {
-			then(drain.ErrUndrained)
-		}
-	})
 }
 
 // deploy has the primary replaced by a trial start. All releases are the same here.
@@ -394,7 +352,7 @@ func (m *member) deploy() {
 	m.await(func() bool { return l.Running(c) || m.leader != l }, func() {
 		if m.leader == l {
 			m.w.note("deploy", "%s", m.n.name)
-			m.drain(l, func() { l.Finish(c, nil) })
+			m.drain(l, drain.Deploy, func() { l.Finish(c, nil) })
 		}
 	})
 }

@@ -22,6 +22,8 @@ type mutation struct {
 	want string
 	// suspicious has followers keep suspecting their leader, for a bug that needs a deposed one.
 	suspicious bool
+	// longWork is [Config.LongWork].
+	longWork bool
 }
 
 const (
@@ -63,6 +65,18 @@ var mutations = map[string]mutation{
 	"readers are shown a cut although a write is running": {
 		file: "internal/replica/primary/visibility/cut.go", old: "noWrites && ", want: "half of a write",
 	},
+	"readers are shown a cut beside a message": {
+		file: "internal/replica/primary/visibility/cut.go", old: " && !mayHoldHalf", new: " && (mayHoldHalf || true)",
+		want: "half of a message's work", longWork: true,
+	},
+	"readers are shown a cut under a lock": {
+		file: "internal/replica/primary/visibility/cut.go", old: "j.isShowable(c) && !j.midWork", new: "j.isShowable(c)",
+		want: "half of a job", longWork: true,
+	},
+	"a drain does not go back for a write that has fallen overdue": {
+		file: "internal/replica/primary/drain/drain.go", old: "d.plan.Policy != StopOverdue", new: "false",
+		want: "too soon", longWork: true,
+	},
 	"a retry runs again": {
 		file: pipelineDir + "pipeline.go", old: "case ledger.Absent:", new: "case ledger.Absent, ledger.Answered:", want: "at most once",
 	},
@@ -74,6 +88,7 @@ var mutations = map[string]mutation{
 var (
 	wantBreach = flag.String("want", "", "for TestABreachIsFound: part of what the checker must say")
 	suspicious = flag.Bool("suspicious", false, "for TestABreachIsFound: have followers keep suspecting their leader")
+	longWork   = flag.Bool("long-work", false, "for TestABreachIsFound: have the app do long work")
 )
 
 // TestBugsPlantedInTheProductAreFound builds the simulation again for each mutation, and runs TestABreachIsFound in it.
@@ -87,7 +102,8 @@ func TestBugsPlantedInTheProductAreFound(t *testing.T) {
 				t.Fatal(err)
 			}
 			out, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-v", "-run", "^TestABreachIsFound$", ".",
-				"-want", m.want, fmt.Sprint("-suspicious=", m.suspicious), fmt.Sprint("-seed=", *firstSeed)).CombinedOutput()
+				"-want", m.want, fmt.Sprint("-suspicious=", m.suspicious), fmt.Sprint("-long-work=", m.longWork),
+				fmt.Sprint("-seed=", *firstSeed)).CombinedOutput()
 			if t.Logf("%s", out); err != nil {
 				t.Error(err)
 			}
@@ -112,7 +128,7 @@ func (m mutation) writeOverlay(dir string) (path string, err error) {
 // TestABreachIsFound passes only in a build that has a bug.
 func TestABreachIsFound(t *testing.T) {
 	if *wantBreach != "" {
-		findBreach(t, Config{Suspicious: *suspicious}, *wantBreach)
+		findBreach(t, Config{Suspicious: *suspicious, LongWork: *longWork}, *wantBreach)
 	}
 }
 

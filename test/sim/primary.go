@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/primary/admit"
 	"github.com/driftwell/driftwell/internal/replica/primary/commit"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -28,11 +29,13 @@ type primary struct {
 	pipeline  *commit.Pipeline
 	admission *admit.Controller
 	judge     *visibility.Judge
-	// doubts is that of the app's one run, and halfDone counts the writes that it has begun and not finished.
-	doubts   visibility.Run
-	halfDone int
-	started  time.Duration
-	term     id.Term
+	rules     visibility.Config
+	// doubts is that of the app's one run.
+	doubts visibility.Run
+	writes drain.Writes
+	work
+	started time.Duration
+	term    id.Term
 
 	steps   []func() error // that the pipeline has told, and that are not yet done
 	alarmAt time.Duration
@@ -44,7 +47,8 @@ type primary struct {
 // attempt is one arrival of a request at a primary.
 type attempt struct {
 	*request
-	state commit.Attempt
+	state   commit.Attempt
+	drained drain.Write
 	// floor is how many effects had been shown to any client when it was sent.
 	floor int
 	saw   effect
@@ -61,7 +65,11 @@ func newPrimary(r *replica) (*primary, error) {
 	p.admission = admit.New(pick(r.w, time.Second, time.Minute))
 	hasReaders := r.w.oneIn(2)
 	p.pipeline = commit.New(commit.Config{Admission: p.admission, Committed: head.Version(), HasReaders: hasReaders})
-	p.judge = visibility.New(visibility.Config{HasReaders: hasReaders, Last: visibility.Verdict{Quiet: true}})
+	p.rules = visibility.Config{HasReaders: hasReaders, LongestWrite: longestWrite, Last: visibility.Verdict{Quiet: true}}
+	if r.w.LongWork {
+		p.rules.Live, p.rules.HasHealth = hasReaders && r.w.oneIn(2), r.w.oneIn(2)
+	}
+	p.judge, p.streams = visibility.New(p.rules), map[*streamedWrite]bool{}
 	options := r.w.service.ledgerOptions
 	options.Random = noise{r.rng}
 	if p.ledger, err = ledger.Open(head, options); err != nil {
@@ -176,17 +184,26 @@ func (p *primary) run(a *attempt) (err error) {
 		a.saw, err = p.app.read()
 		p.admission.Leave(p.now(), &a.state.Ticket, true)
 		p.pipeline.Hold(&a.state)
+		if err == nil && p.w.LongWork && p.w.clients {
+			err = p.workUnasked()
+		}
 		return err
 	}
-	p.judge.BeginWrite(0)
-	p.halfDone++
+	p.judge.BeginWrite(p.changes)
+	p.writes.Sent(&a.drained)
+	p.halfDone, p.begun, p.changes = p.halfDone+1, p.begun+1, p.changes+1
 	a.saw, err = p.app.begin(a.number)
+	if p.w.LongWork && p.w.oneIn(10) {
+		p.later(p.w.upTo(a.takes), func() error { return p.stream(a) })
+		return err
+	}
 	p.later(p.w.upTo(a.takes), func() error {
 		record := ledger.Record{State: ledger.Answered, Answer: a.saw.encode()}
 		if p.w.oneIn(20) {
 			record = ledger.Record{State: ledger.AnswerGone}
 		}
-		p.halfDone--
+		p.halfDone, p.changes = p.halfDone-1, p.changes+1
+		p.writes.Answered(&a.drained)
 		p.judge.EndWrite(p.now(), &p.doubts, http.StatusOK)
 		p.pipeline.Finished(p.now(), &a.state, record)
 		return p.app.finish(a.saw, a.large)
@@ -205,7 +222,7 @@ func (p *primary) wantCut() {
 func (p *primary) perform(task commit.Task) error {
 	if task.Kind == commit.Seal {
 		p.cutting = true
-		judged := p.judge.BeginCut(p.now(), &p.doubts, true, task.Quiet)
+		judged := watchedCut{p.judge.BeginCut(p.now(), &p.doubts, true, task.Quiet), p.isIdle() && task.Quiet, p.begun}
 		takes := p.w.upTo(pick(p.w, time.Millisecond, time.Millisecond, 10*time.Millisecond))
 		p.later(takes, func() error { return p.seal(judged) })
 	} else if task.Kind != commit.WriteLedger {
@@ -214,27 +231,27 @@ func (p *primary) perform(task commit.Task) error {
 	return task.WriteTo(p.ledger, p.now()*ledgerSpeed, p.head.Version()+1)
 }
 
-func (p *primary) seal(judged *visibility.Cut) error {
+func (p *primary) seal(judged watchedCut) error {
 	cut, err := p.head.Seal()
 	if err != nil {
 		return err
 	}
 	p.cutting = false
-	p.judge.Sealed(p.now(), judged, visibility.Sighting{Serving: true, Reported: cut != nil})
-	p.judge.EndCut(p.now(), judged)
-	quiet := judged.Verdict.Quiet
-	if quiet && p.halfDone > 0 {
-		p.w.failf("readers may be shown half of a write at version %d", p.head.Version())
+	isReported, quiet := p.judgeCut(judged, cut != nil), judged.Verdict.Quiet
+	p.pipeline.Sealed(p.now(), commit.Sealing{Version: p.head.Version(), Empty: cut == nil, Ships: isReported})
+	if !isReported {
+		return nil
 	}
-	p.pipeline.Sealed(p.now(), commit.Sealing{Version: p.head.Version(), Empty: cut == nil, Ships: cut != nil})
+	if len(p.outbox) == 0 {
+		p.later(0, p.ship)
+	}
 	if cut == nil {
+		p.w.Counts["report"]++
+		p.outbox = append(p.outbox, entry.Entry{Kind: entry.Report, Moment: entry.Moment{Quiet: quiet}}.Encode(), nil)
 		return nil
 	}
 	defer cut.Release()
 	p.w.Counts[map[bool]string{true: "quiet cut", false: "unquiet cut"}[quiet]]++
-	if len(p.outbox) == 0 {
-		p.later(0, p.ship)
-	}
 	err = p.r.encoder.Encode(cut, func(part []byte, last bool) error {
 		p.outbox = append(p.outbox, entry.Entry{Kind: entry.Part, Payload: part, Moment: entry.Moment{Quiet: last && quiet}}.Encode())
 		return nil

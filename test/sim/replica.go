@@ -122,7 +122,7 @@ func (r *replica) apply(committed group.Entry) error {
 	}
 	r.plan = r.follower.Plan()
 	switch m := r.n.member; {
-	case e.Kind == entry.Part:
+	case e.Kind == entry.Part, e.Kind == entry.Report:
 		if m.life.Use(1); r.primary != nil {
 			r.primary.commit(r.follower.Version())
 		}

@@ -118,6 +118,13 @@ func TestServiceKeepsItsPromisesWhileBackupsDecodeAhead(t *testing.T) {
 	explore(t, Config{Speculates: true}, "decoded ahead", "cut of many parts", "unfinished cut", "primary failed", "copied", "handover")
 }
 
+func TestServiceKeepsItsPromisesBesideLongWork(t *testing.T) {
+	t.Parallel()
+	sample(t, Config{LongWork: true},
+		"endless write", "cut beside a message", "cut beside a lock", "health asked", "live-read hold", "report",
+		"drain waited", "drain reopened", "drain gave way", "drain spared a write", "drain stopped a write")
+}
+
 func TestServiceKeepsItsPromisesWhileVotesFleeFromStrain(t *testing.T) {
 	t.Parallel()
 	explore(t, Config{Strains: true}, "write answered", "copied", "handover", "removed")
