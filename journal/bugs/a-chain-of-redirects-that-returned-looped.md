@@ -22,8 +22,11 @@ its chain again then had its first write run twice, so it was not kept.
 **Fix.** The primary works out the request that would follow a redirect. If that matches an earlier hop, it adds the hop's number to the `Location`, and takes it off again for the app.
 A client that begins again is replayed the same chain, numbers included.
 
+**Found later.** A redirect to itself lost its number once the client's credentials had changed, and so looped again. Such a redirect now always gets one (`TestNoChangeOfCredentialsRunsAHopOfASelfRedirectTwice`).
+
 **Cost.** A redirect under a client's key costs one more sum of its request. A chain that loops by itself now runs up to 21 times, as it would with no key, and ends in 422.
 
 **What remains.** A read's `Location` gets no number, since a reader serves it with no ledger. Its gateway could add a constant, but only to every such redirect, and a second time round would loop again. That was not built.
+Nor was having the primary follow such reads itself. At the first response it lacks the cookies that this sets, and could send a client to the wrong page. At a replay it would change a saved response.
 
 **Tests.** `TestAChainOfRedirectsMayReturnToAURL`. `TestAChainOfRedirectsMayReturnToAURLByWayOfARead` is expected to fail.

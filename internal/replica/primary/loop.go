@@ -41,7 +41,8 @@ func (p *Primary) numberLoop(a *attempt, req *exchange.Request, response *exchan
 	if _, _, isGateways := exchange.ParseOwnKey(req.Key); isGateways { // The next request gets another.
 		return
 	}
-	next, target := requestAfter(withoutHopNumber(req), response)
+	plain := withoutHopNumber(req)
+	next, target := requestAfter(plain, response)
 	if next == nil {
 		return
 	}
@@ -50,7 +51,9 @@ func (p *Primary) numberLoop(a *attempt, req *exchange.Request, response *exchan
 		mismatch, err := p.mismatch(next, sum, earlier)
 		return err == nil && mismatch != exchange.KeyReused // Its cookies may have changed on the way.
 	}
-	if err != nil || !repeats(a.Fingerprint) && !slices.ContainsFunc(a.earlierHops, repeats) {
+	// A hop that has a number leaves no fingerprint without one, and the earlier ones may have had other credentials.
+	leadsToItself := next.Method == plain.Method && next.URI == plain.URI
+	if err != nil || !leadsToItself && !repeats(a.Fingerprint) && !slices.ContainsFunc(a.earlierHops, repeats) {
 		return
 	}
 	if target.RawQuery != "" || target.ForceQuery {

@@ -270,3 +270,30 @@ func TestAChainOfRedirectsMayReturnToAURLByWayOfARead(t *testing.T) {
 		r.expect(r.sendKeyed("a", "GET", read.response.Header.Get("Location")), "")
 	})
 }
+
+// The client sends other credentials at each hop, and retries each with both its own and the others'.
+func TestNoChangeOfCredentialsRunsAHopOfASelfRedirectTwice(t *testing.T) {
+	withRig(t, func(r *rig) {
+		callers := []string{"ada", "bob", "cy"}
+		chain := []string{"/again", "/again?driftwell-hop=1", "/again?driftwell-hop=2", "/again?driftwell-hop=3"}
+		send := func(hop, caller int) *call {
+			req := keyedWrite("a", http.Header{"Authorization": {callers[caller]}})
+			req.Method, req.URI = "POST", chain[hop]
+			return r.send(r.t.Context(), req)
+		}
+		for last := range callers {
+			sent := send(last, last)
+			r.expect(sent, "")
+			if location := sent.response.Header.Get("Location"); location != chain[last+1]+"#end" {
+				r.t.Fatalf("hop %d leads to %s", last, location)
+			}
+			r.failOver()
+			for hop := range last + 1 {
+				for caller := range callers {
+					r.expect(send(hop, caller), map[bool]string{true: "replayed ", false: "key-reused"}[caller == hop])
+				}
+			}
+			r.expect(r.get(), strconv.Itoa(last+1))
+		}
+	})
+}
