@@ -36,9 +36,13 @@ Nothing was timed. These lose their near reads while the work lasts, and their b
 - `readers: live` on a store that keeps a *write* lock for life. An event says to set `readers: snapshot`. SQLite in WAL mode keeps only read locks.
 - Any readers, beside a subscription on a write route.
 - Snapshot readers, beside a message that gets no reply, a gRPC subscription, or a port so busy that some message is always open.
-  A client's answer to the app's own heartbeat, as in Socket.IO, is such a message.
+  A client's answer to the app's own heartbeat is such a message. One open Socket.IO page would so have hidden nearly every cut, so its heartbeats are recognised, by its URL and their one character.
+
+At first only the lock had an event, so a tenant could not learn why the other two had cost it its near reads. Now all three have `reader-demoted`, once in each run of the app.
 
 ## What remains
 
 Any message from the app counts as the reply, so a broadcast or the first of two pipelined replies ends the hiding early. What follows is background work, which no cut can show.
+`TestNoReaderIsShownHalfOfTheSecondOfTwoPipelinedMessages` is expected to fail. To count replies was weighed and not built: a port's bytes show no boundaries, a broadcast would still count,
+and one message that needs no reply would hide every cut until its connection closed.
 A message whose client has left hides cuts for one `request_timeout`.

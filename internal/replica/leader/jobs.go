@@ -43,4 +43,3 @@ func (l *Leader) mayPutOffJobs(to id.Node) bool {
 	last := l.waitedInVainAt.Load()
 	return l.cfg.Store.Plan().Primary == to || last == nil || time.Since(*last) > jobPatience
 }
-

@@ -7,6 +7,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,8 +37,16 @@ func (p *Primary) watchPort(current *run, conn stream.Conn) stream.Conn {
 }
 
 // watchWebSocket passes over pings, pongs and closes.
-func (p *Primary) watchWebSocket(current *run, conn stream.Conn) stream.Conn {
-	return p.watchMessages(current, conn, new(socketScanner).hasData, new(socketScanner).hasData)
+func (p *Primary) watchWebSocket(current *run, uri string, conn stream.Conn) stream.Conn {
+	requests := &socketScanner{isEngineIO: isEngineIO(uri)}
+	return p.watchMessages(current, conn, requests.hasData, new(socketScanner).hasData)
+}
+
+// isEngineIO reports whether a WebSocket at that URI speaks the protocol beneath Socket.IO.
+func isEngineIO(uri string) bool {
+	_, query, _ := strings.Cut(uri, "?")
+	values, _ := url.ParseQuery(query) // It returns the pairs that it could read.
+	return values.Has("EIO") && values.Get("transport") == "websocket"
 }
 
 func (p *Primary) watchMessages(current *run, conn stream.Conn, asks, replies func([]byte) bool) stream.Conn {
@@ -84,6 +94,9 @@ func (c *watchedMessages) Close() error {
 
 // socketScanner follows the frames in one direction of a WebSocket.
 type socketScanner struct {
+	// isEngineIO passes over the messages of one character too. In that protocol they are heartbeats, or carry nothing.
+	// Its client answers each of the app's, so some message would always be waiting for a reply.
+	isEngineIO bool
 	// head is the part of a frame's head that has come, and payloadBytes what is left of the last frame.
 	head         []byte
 	payloadBytes int64
@@ -108,7 +121,9 @@ func (s *socketScanner) hasData(piece []byte) (has bool) {
 			return has
 		}
 		piece = piece[max(len(s.head)-rest.Len()-before, 0):]
-		s.head, s.payloadBytes, s.isData, s.isMalformed = s.head[:0], header.Length, header.OpCode.IsData(), err != nil
+		isHeartbeat := s.isEngineIO && header.OpCode == ws.OpText && header.Fin && header.Rsv == 0 && header.Length == 1
+		s.head, s.payloadBytes, s.isMalformed = s.head[:0], header.Length, err != nil
+		s.isData = header.OpCode.IsData() && !isHeartbeat
 		has = has || s.isData
 	}
 	return has || s.isMalformed

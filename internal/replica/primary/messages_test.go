@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -80,6 +81,68 @@ func TestOnlyAWebSocketsDataFramesBeginAndEndWork(t *testing.T) {
 		testkit.Check(r.t, ws.WriteFrame(app, ws.NewTextFrame([]byte("done"))))
 		r.expectShown(toAll)
 	})
+}
+
+const engineIOSocket = "/socket.io/?EIO=4&transport=websocket"
+
+func TestASocketIOHeartbeatIsNoWork(t *testing.T) {
+	for uri, afterPong := range map[string]string{engineIOSocket: toAll, "/socket": toNone} {
+		withSnapshots(t, func(r *rig) {
+			opening := r.post("a", uri)
+			r.expect(opening, "")
+			defer opening.response.Close()
+			client := opening.response.Stream
+			app := r.deafApp(client)
+			testkit.Check(r.t, ws.WriteFrame(app, ws.NewTextFrame([]byte("2"))))
+			<-time.After(aMoment)
+			testkit.Check(r.t, ws.WriteFrame(client, ws.MaskFrame(ws.NewTextFrame([]byte("3")))))
+			r.changeUnasked("whole")
+			r.expectShown(afterPong)
+
+			testkit.Check(r.t, ws.WriteFrame(client, ws.MaskFrame(ws.NewTextFrame([]byte(`42["transfer"]`)))))
+			r.changeUnasked("half")
+			r.expectShown(toNone)
+		})
+	}
+}
+
+// A broadcast looks the same: nothing says which message, if any, the app is replying to.
+func TestNoReaderIsShownHalfOfTheSecondOfTwoPipelinedMessages(t *testing.T) {
+	if testkit.KnownBug(t, "the last cut is for") {
+		return
+	}
+	withSnapshots(t, func(r *rig) {
+		client, app := r.openPort()
+		defer client.Close()
+		testkit.Must(io.WriteString(client, "look\ntransfer\n"))
+		<-time.After(aMoment)
+		testkit.Must(io.WriteString(app, "looked\n"))
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+	})
+}
+
+func TestTheTenantIsToldOnceOfWorkThatKeepsReadersFromAnswering(t *testing.T) {
+	for name, begin := range map[string]func(r *rig){
+		"message": func(r *rig) {
+			client, _ := r.openPort()
+			r.t.Cleanup(func() { _ = client.Close() })
+			testkit.Must(io.WriteString(client, "heartbeat"))
+		},
+		"subscription": func(r *rig) { r.subscribe(r.sendKeyed("a", http.MethodGet, "/stream")) },
+	} {
+		withSnapshots(t, func(r *rig) {
+			begin(r)
+			<-time.After(aMoment)
+			r.post("b", "/").outcome()
+			<-time.After(5 * time.Second)
+			early := r.toldOfWork.Load()
+			<-time.After(time.Minute)
+			if told := r.toldOfWork.Load(); early != 0 || told != 1 {
+				t.Errorf("beside a %s the tenant was told %d times at once, and %d in all", name, early, told)
+			}
+		})
+	}
 }
 
 func TestLiveReadersHeedAMessageOnlyOnceTheAppHasWorkedWithoutALock(t *testing.T) {

@@ -100,6 +100,7 @@ type rig struct {
 	slowConfirm     atomic.Bool // the next one is never answered
 	farQuorum       atomic.Bool // each takes farRoundTrip
 	toldOfLock      atomic.Int32
+	toldOfWork      atomic.Int32
 	toldOfStop      atomic.Int32
 	launches        atomic.Int32
 	extraPasses     atomic.Int32 // over the files, between cuts
@@ -184,6 +185,9 @@ func (r *rig) failOver() {
 		Report: func(kind, message string) {
 			if kind == eventWriteInterrupted {
 				r.toldOfStop.Add(1)
+			}
+			if message == lastingWorkMessage {
+				r.toldOfWork.Add(1)
 			}
 			if message == keptLockMessage {
 				r.toldOfLock.Add(1)
@@ -393,7 +397,7 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		c.overQuota.Store(true)
 		near, _ := net.Pipe()
 		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Stream: appStream{near}}, nil
-	case "/socket":
+	case "/socket", engineIOSocket:
 		near, far := net.Pipe()
 		c.appEnds <- far
 		return &exchange.Answer{Status: http.StatusSwitchingProtocols, Header: http.Header{}, Stream: appStream{near}}, nil

@@ -36,7 +36,7 @@ func (p *Primary) gateStream(current *run, req *exchange.Request, response *exch
 	if response.Stream != nil {
 		if response.Status == http.StatusSwitchingProtocols {
 			p.viewer.tell(current.doubts.OpenedSocket)
-			response.Stream = p.watchWebSocket(current, response.Stream)
+			response.Stream = p.watchWebSocket(current, req.URI, response.Stream)
 		}
 		// A file is sent to one client, so the app keeps no other waiting for it.
 		isFile := exchange.Download.In(response.Header) || response.Header.Get("Content-Disposition") != ""

@@ -21,6 +21,10 @@ const healthRetry = time.Second
 const keptLockMessage = "the primary serves all reads for now, because the app keeps a write lock and may be " +
 	"half way through a job; if its store keeps that lock for life, set `readers: snapshot`"
 
+const lastingWorkMessage = "the primary serves all reads for now, because the app may be half way through a " +
+	"message that it has not replied to, or a write whose response goes on; have it reply to every message, and " +
+	"list subscriptions under `reads`"
+
 // WatchedMount is as much of a [Mount] as it takes to tell what the app is doing.
 type WatchedMount interface {
 	Locks() []byte
@@ -180,6 +184,9 @@ func (v *viewer) act(current *run, next visibility.Actions) {
 	}
 	if next.LockIsKept {
 		v.report("reader-demoted", keptLockMessage)
+	}
+	if next.WorkLasts {
+		v.report("reader-demoted", lastingWorkMessage)
 	}
 	if why := next.NewHold; why != nil {
 		if errors.Is(why, visibility.ErrBackground) {

@@ -68,6 +68,8 @@ type Actions struct {
 	NewHold error
 	// LockIsKept has the tenant told that a write lock is keeping all cuts from readers.
 	LockIsKept bool
+	// WorkLasts is the same for a message that gets no reply, or a response that does not end.
+	WorkLasts bool
 }
 
 // BeginCut comes before a seal. noWrites says that the pipeline has none running, and serving is as in a [Sighting].
@@ -174,6 +176,9 @@ func (j *Judge) holdIfNeeded(c *Cut, unlockedJob bool) (news error) {
 // A reader that has been shown nothing for long stops answering, so that weak reads cannot fall behind for good. It
 // does so only at a commit, since a site that is cut off must go on. So a primary that hides its cuts keeps reporting.
 func (j *Judge) EndCut(now time.Duration, c *Cut) Actions {
+	if !j.IsHiding() {
+		j.shownUntil = now
+	}
 	if c.seen.Reported {
 		j.reported = c.Verdict
 	}
@@ -190,5 +195,11 @@ func (j *Judge) EndCut(now time.Duration, c *Cut) Actions {
 	case c.seen.Reported || j.remindAt == 0:
 		j.remindAt = now + wait
 	}
-	return Actions{WantsCut: j.remindAt != 0, CutAt: j.remindAt}
+	next := Actions{WantsCut: j.remindAt != 0, CutAt: j.remindAt}
+	readersStop := next.WantsCut && c.seen.Reported && now-j.shownUntil >= remindInterval
+	next.WorkLasts = readersStop && !j.midWork && c.run != nil && !c.run.toldOfWork
+	if next.WorkLasts {
+		c.run.toldOfWork = true
+	}
+	return next
 }

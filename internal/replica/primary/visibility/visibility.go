@@ -78,8 +78,9 @@ type Run struct {
 	asleep    bool
 	// messages counts those that await a reply, and messagesBegun all that it has been sent.
 	messages, messagesBegun int
-	// toldOfLock is set once the tenant has been told that it keeps a write lock.
-	toldOfLock bool
+	// toldOfLock is set once the tenant has been told that it keeps a write lock, and toldOfWork likewise for
+	// [Actions.WorkLasts].
+	toldOfLock, toldOfWork bool
 }
 
 // OpenedSocket notes a WebSocket, or a connection to a port.
@@ -136,6 +137,8 @@ type Judge struct {
 	asked asked
 	// remindAt is when readers are next to be told that cuts are hidden from them, or zero.
 	remindAt time.Duration
+	// shownUntil is the time of the last cut that followed one which readers were shown.
+	shownUntil time.Duration
 	// hidesWrite says that a write or a command has ended since readers were last shown a cut.
 	hidesWrite bool
 }
