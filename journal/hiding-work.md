@@ -40,6 +40,9 @@ Nothing was timed. These lose their near reads while the work lasts, and their b
 
 At first only the lock had an event, so a tenant could not learn why the other two had cost it its near reads. Now all three have `reader-demoted`, once in each run of the app.
 
+Quaystall loses nothing. On a busy machine, beside 150 writes a second, a far site served all of some 1,050 session reads without a token in 30 s, with either kind of reader.
+So it did on 0.4.0. That was one run of each, and no reader had an event.
+
 ## What remains
 
 Any message from the app counts as the reply, so a broadcast or the first of two pipelined replies ends the hiding early. What follows is background work, which no cut can show.
