@@ -27,7 +27,7 @@ Case 2 remains under a false `--trust-memory`, for members that left before `upg
 
 ## Not kept: distrust a node that loses most of its peers at once
 
-A restore breaks a node's sessions. So we built two designs that act when a node that does not trust its memory loses most of its sessions within 1.5 s. Both are in the history.
+A restore breaks a node's sessions. So we built two designs that act when a node that does not trust its memory loses most of its sessions within 1.5 s. Both are in the history, up to e046bd65, "group: take back both trials for a node that loses most peers at once".
 
 - **Rejoin as after a power cut:** 0fed41b1, "group: rejoin as after a power cut when most peers are lost at once".
 - **Keep the ID, and stay out of elections until all voters are within reach, for 30 s at most:** 16135a1e, "group: only stay out of elections for a while after most peers are lost".
@@ -47,4 +47,6 @@ The first design cures case 1, but a pause or a partition beside a lost voter th
 No design can have both. If b was only paused and a is lost, b and c have the same memory, disks and messages as in case 1, and P47 says that they go on.
 So what is left of case 1 stays open: `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing` is an expected failure, and `TestAPartitionBesideALostVoterNeedsNoOperator` guards the other side.
 
-No real machine was restored. The random simulation restores disks and never memory, so it shows only that the new rules quarantine no sound disk. 3,363 seeds of 14 kinds passed with these rules and [those for clean stops](clean-stops.md).
+No real machine was restored. The random simulation restores disks and never memory, so it shows only that the new rules quarantine no sound disk.
+Its checker first excused any restored node that had ever left. It now keeps its own account of syncs (`test/sim/departure.go`), and allows a quarantine only
+where an old disk still votes and lacks a committed entry that its node had stored before it left. 3,363 seeds of 14 kinds passed with these rules and [those for clean stops](clean-stops.md).

@@ -284,7 +284,7 @@ func (n *node) tooOld(err error) bool {
 		return !slices.Contains(n.w.splitMembers, n.name)
 	}
 	present, own := n.w.checker.configuration, n.group.Summary().Configuration
-	if n.isFormerOnOldDisk() {
+	if n.hasGoneBackSinceLeaving() {
 		n.w.note("gone back since leaving", "%s", n.name)
 		return true
 	}
@@ -293,15 +293,6 @@ func (n *node) tooOld(err error) bool {
 		return true
 	}
 	return present.Restarts.Count >= own.Restarts.Count+lineage.MaxRestarts
-}
-
-// trustsMemory is the same at all nodes. The runs without it quarantine the old disks of former members.
-func (w *world) trustsMemory() bool { return w.Seed%2 == 1 }
-
-// isFormerOnOldDisk reports whether the node has left the group at some time, and its disk has been put back.
-func (n *node) isFormerOnOldDisk() bool {
-	hasLeft := n.w.checker.record(n).hasLeft
-	return !n.w.trustsMemory() && hasLeft && (n.harmed || n.disk.former)
 }
 
 // isUnproved reports whether the node's copy has no vote, and ends in the term or the elections of a restart that its

@@ -47,6 +47,7 @@ func (c *checker) synced(n *node) {
 	for i := d.through + 1; i <= log.Last(); i++ {
 		d.tail = append(d.tail, term(i))
 	}
+	c.noteEverSynced(n, d.through)
 	c.record(n).stored = storedLog{string(log.State()), log.First(), log.Last(), term(log.Last())}
 }
 
