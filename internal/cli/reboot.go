@@ -19,8 +19,8 @@ func newPrepareRebootCommand() *cobra.Command {
 		Use:   "prepare-reboot",
 		Short: "Let this machine's stopped node keep its votes through a reboot",
 		Long: "Move the record of a node's clean stop from this machine's memory to its disk.\n" +
-			"The systemd units do that at shutdown. With another init system, run this once the node has stopped,\n" +
-			"and only if the machine is going down.",
+			"The systemd units do that at shutdown, and so does a node that OpenRC or System V init stops then.\n" +
+			"Otherwise run this once the node has stopped, and only if the machine is going down.",
 		Args: exactArgs(),
 	}
 	runtimeDir := cmd.Flags().String("runtime-dir", defaultRuntimeDir(), "the node's runtime `directory`")

@@ -3,12 +3,9 @@ package machine
 
 import (
 	"bytes"
-	"context"
 	"io/fs"
 	"os"
-	"os/exec"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -24,12 +21,4 @@ func idOf(root fs.FS) uint64 {
 		}
 	}
 	return 0
-}
-
-// IsShuttingDown reports whether systemd is stopping the whole machine.
-func IsShuttingDown() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	state, _ := exec.CommandContext(ctx, "systemctl", "is-system-running").Output() // It fails unless all is well.
-	return string(bytes.TrimSpace(state)) == "stopping"
 }
