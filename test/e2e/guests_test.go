@@ -40,3 +40,33 @@ func TestOnlyANodeThatTrustsItsClockServesBoundedReadsItself(t *testing.T) {
 		})
 	}
 }
+
+func TestALoneGuestConfirmsEachReplyUnderHoldSync(t *testing.T) {
+	t.Parallel()
+	if rewind.IsImpossible(os.DirFS("/")) {
+		t.Skip("every node on a physical machine trusts its clock")
+	}
+	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "newyork", "tokyo"))
+	c.Must(c.Stop(t.Context(), "london-1"))
+	c.Must(c.StartWith(t.Context(), "london-1", devcluster.Extra{Flags: []string{"--trust-clock=false"}}))
+	c.Run("nodes", "--wait")
+	port := rig.Spec{"name": "lines", "port": 7000, "hold": "sync"}
+	notes := jotterSpec("notes").With(rig.Spec{"ports": []rig.Spec{port}}).WithEnv("SYNC", "fsync")
+	c.Deploy(notes, "--primary", "london").AwaitRedundant()
+	address := c.At("london-1").Proxy("notes", "lines")
+	var client jotterClient
+	c.Eventually("notes and reads on one connection", func() error {
+		client = dialJotter(c, address)
+		for _, line := range []string{"add", "count", "add", "whence"} {
+			if _, err := client.say(line); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+
+	c.Must(c.Isolate(t.Context(), "london-1", false))
+	if reply, err := client.say("whence"); err == nil { // which syncs nothing
+		t.Errorf("a guest without a quorum replied %q, by its own clock", reply)
+	}
+}
