@@ -27,7 +27,7 @@ without. The rows were measured at different times:
 
 **Costs.** Tracing takes 7 ms to start and 135 ms to stop, so it stops in the background. On a kernel without event
 tracing every report says "every range", and a live reader that holds locks restarts at each change: safe, and no
-better than a snapshot reader. A report says the same after [a change of CPUs, or while a BPF program is on that tracepoint](bugs/locks-on-a-new-cpu-were-not-traced.md).
+better than a snapshot reader. The perf rings have since given way to [a program of our own](bugs/locks-on-a-new-cpu-were-not-traced.md).
 
 **Rejected on paper.** Sampling held locks alone misses a lock that is upgraded and downgraded between two cuts.
 eBPF would need either a GPL program or one of 64 slots that the whole machine shares.

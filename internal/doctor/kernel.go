@@ -99,7 +99,8 @@ func checkScratchDisks() Finding {
 
 func checkLockTracing() Finding {
 	if err := locks.Check(); err != nil {
-		return warning(fmt.Sprint("live readers cannot see an app's file locks: ", err), "use a kernel with tracefs and perf events, or only snapshot readers")
+		return warning(fmt.Sprint("live readers cannot see an app's file locks: ", err),
+			"use a kernel with BPF and BTF, or only snapshot readers")
 	}
 	return okf("live readers can see an app's file locks")
 }

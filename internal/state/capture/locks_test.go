@@ -269,7 +269,7 @@ func TestBurstOfLocksHidesNone(t *testing.T) {
 	byteAt := func(offset int) locks.Lock {
 		return locks.Lock{Inode: uint64(file.Inode), Start: uint64(offset), End: uint64(offset)}
 	}
-	const fits = 400 // in the kernel's ring, which several such bursts wrap around
+	const fits = 400 // among the locks that may wait to be read
 	for last, burst := range []int{fits, fits, fits, fits, fits, fits, 1000, 1000, 1000, 100_000} {
 		take := lock(unix.F_WRLCK, 100, 1)
 		take.Repeat = burst

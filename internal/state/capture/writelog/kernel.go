@@ -12,14 +12,14 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/bpf"
 )
 
 const (
 	// maxDevices bounds the minor number of a watched mount's device. The kernel gives out the lowest that is free.
 	maxDevices = 1 << 16
 	maxLogs    = 4096
-	// The kernel lets only programs whose licence is compatible with the GPL read its memory.
-	licence = "Dual BSD/GPL"
 )
 
 func ringSpec() *ebpf.MapSpec { return &ebpf.MapSpec{Type: ebpf.RingBuf, MaxEntries: ringBytes} }
@@ -88,14 +88,10 @@ func Load() (_ *Programs, err error) {
 	return p, nil
 }
 
-// load makes a program for raw tracepoints. The kernel skips those of the other kind while any map is being used on
-// that processor.
 func (p *Programs) load(name string, instructions code) (*ebpf.Program, error) {
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
-		Name: name, Type: ebpf.RawTracepoint, Instructions: instructions, License: licence,
-	})
+	program, err := bpf.Load(name, instructions)
 	if err != nil {
-		return nil, fmt.Errorf("load the program %s: %w", name, err)
+		return nil, err
 	}
 	p.owned = append(p.owned, program)
 	return program, nil
@@ -129,30 +125,7 @@ func (p *Programs) detachIfUnused() (err error) {
 	return err
 }
 
-// skips counts the times that the kernel has not run a program, because it was already running on that processor.
-func (p *Programs) skips() (total uint64, err error) {
-	for _, program := range [...]*ebpf.Program{p.onWrite, p.onFault} {
-		// The library's Info would also copy the program's instructions out of the kernel, at every cut.
-		var info struct { // the start of bpf_prog_info
-			_               [208]byte
-			recursionMisses uint64
-		}
-		attr := struct {
-			fd, bytes uint32
-			info      unsafe.Pointer
-		}{uint32(program.FD()), uint32(unsafe.Sizeof(info)), unsafe.Pointer(&info)}
-		_, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_OBJ_GET_INFO_BY_FD,
-			uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
-		if errno != 0 {
-			return 0, os.NewSyscallError("bpf", errno)
-		}
-		if attr.bytes < uint32(unsafe.Sizeof(info)) {
-			return 0, errors.New("this kernel does not count the runs of a program that it skips")
-		}
-		total += info.recursionMisses
-	}
-	return total, nil
-}
+func (p *Programs) skips() (uint64, error) { return bpf.Skips(p.onWrite, p.onFault) }
 
 // Close unloads the programs. Every [Log] must have been closed.
 func (p *Programs) Close() error { return p.owned.close() }

@@ -4,9 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"strings"
 
 	"github.com/cilium/ebpf/btf"
+
+	"github.com/driftwell/driftwell/internal/state/capture/bpf"
 )
 
 // layout has the offsets in this kernel's structures that the programs read at.
@@ -28,9 +29,9 @@ func readLayout() (l layout, err error) {
 	if runtime.GOARCH != "amd64" {
 		return l, fmt.Errorf("the write log knows the memory of amd64 only: %w", errors.ErrUnsupported)
 	}
-	types, err := btf.LoadSpec("/sys/kernel/btf/vmlinux")
+	types, err := bpf.ReadTypes()
 	if err != nil {
-		return l, fmt.Errorf("read the kernel's BTF: %w", err)
+		return l, err
 	}
 	// That type came with FUSE's use of iomap. FUSE's own types may be in a module.
 	if _, err := types.AnyTypesByName("iomap_write_ops"); err != nil {
@@ -40,17 +41,7 @@ func readLayout() (l layout, err error) {
 	if types.TypeByName("page", &page) != nil || page.Size != pageStructBytes {
 		return l, fmt.Errorf("the kernel's struct page has an unusual size: %w", errors.ErrUnsupported)
 	}
-	// A field must have at least as many bytes as are read.
-	field := func(structure string, bytes int, path string) int32 {
-		var outer *btf.Struct
-		if types.TypeByName(structure, &outer) == nil {
-			if offset, size := find(outer, strings.Split(path, ".")); size >= bytes {
-				return offset
-			}
-		}
-		err = errors.Join(err, fmt.Errorf("the kernel's struct %s has no %s of %d bytes", structure, path, bytes))
-		return 0
-	}
+	field := types.Offset
 	l = layout{
 		loopInode:     field("iomap_iter", 8, "inode"),
 		loopFlags:     field("iomap_iter", 4, "flags"),
@@ -80,32 +71,5 @@ func readLayout() (l layout, err error) {
 		ctimeSeconds:  field("inode", 8, "i_ctime_sec"),
 		ctimeNanos:    field("inode", 4, "i_ctime_nsec"),
 	}
-	return l, err
-}
-
-// find returns where a field lies in a type, and its size, which is zero if there is no such field.
-func find(in btf.Type, path []string) (offset int32, bytes int) {
-	if len(path) == 0 {
-		bytes, _ = btf.Sizeof(in) // A type that has no size is not the field.
-		return 0, bytes
-	}
-	var members []btf.Member
-	switch outer := btf.UnderlyingType(in).(type) {
-	case *btf.Struct:
-		members = outer.Members
-	case *btf.Union:
-		members = outer.Members
-	}
-	for _, member := range members {
-		rest := path // A member with no name lends its fields to the outer type.
-		if member.Name == path[0] {
-			rest = path[1:]
-		} else if member.Name != "" {
-			continue
-		}
-		if offset, bytes = find(member.Type, rest); bytes > 0 && member.BitfieldSize == 0 {
-			return offset + int32(member.Offset.Bytes()), bytes
-		}
-	}
-	return 0, 0
+	return l, types.Err()
 }
