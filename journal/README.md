@@ -102,7 +102,7 @@ The reviewers and testers that these pages mention were language models that had
 | [The catalog](catalog.md) | How do nodes agree on what exists, and manage without? |
 | [A sealed catalog](sealed-catalog.md) | What may a catalog answer after it has lost its data? |
 | [Joining, renewing and revoking](enrolment.md) | Who may say that a machine belongs? |
-| [`sites` at the gateway](sites-at-the-gateway.md) | Which gateways may take a confined service's requests? |
+| [`sites` at the gateway](sites-at-the-gateway.md) | What may a gateway abroad see of a confined service? |
 | [HTTPS and DNS](https-and-dns.md) | How does every site get a certificate, and every client a site? |
 | [Following the guide](operating.md) | What happened on four machines with systemd? |
 | [Quick deploys, and bursts of them](quick-deploys.md) | Which of a first deploy's round trips does it need, and what keeps a thousand from starving the nodes? |

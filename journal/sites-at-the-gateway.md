@@ -10,19 +10,39 @@ So a traveller's data passed through a machine abroad. A deploy that gave up a s
 | Only a refusal at gateways abroad | Built for 0.4.0, and dropped: DNS went on sending clients there, so it cut them off. |
 | Only DNS | Leaves every other way of reaching a gateway, such as a load balancer or a pooled connection. |
 | A redirect | Sites have no host names of their own, and a browser's session lives at one origin. Not built. |
-| **Both DNS and a refusal, 421** | Kept. HTTP/2 clients take 421 as a reason to open another connection, and over HTTP/1 the gateway closes it. |
+| DNS, and 421 for every request abroad | Built, and taken out again. See below. |
+| **DNS, and TLS that is passed on unread** | Kept. |
 
-A client's head, and whatever it sends unasked, has left `sites` before any gateway can refuse it. What the refusal keeps at home is the responses. Static reads are exempt, since they show no state.
-A gateway whose record is old learns the new spec from the first member that it asks, and then passes on no response. One that is cut off cannot, so the deploy names it and exits 4.
+**Why 421 lost.** Any gateway is meant to take any request, and a load balancer that picks any healthy one cannot act on a 421. Eleven end-to-end tests and the promise scenarios had to
+be steered round the refusal, which showed what it would do to users. It also came too late: a gateway must decrypt a request before it can refuse it.
+
+## How it works
+
+A node abroad parses only the ClientHello, with a TLS server whose writes are dropped. It then sends the bytes, and the client's address, over a trunk to the nearest node within `sites` that has a port for HTTPS.
+That node never passes them on again. It serves them over a loopback socket, and not a pipe in memory, so that resets, deadlines and bounds are those of any connection. `expose: tls` comes with that for nothing.
+Any node still answers an ACME challenge itself.
+
+| A gateway abroad still sees | It then |
+|---|---|
+| An HTTP/2 request on a connection that was made for another name | Returns 421, on which a browser makes a connection for the right name. |
+| A request on a connection from before the deploy that gave up its site | Returns 503, and closes the connection. |
+| Plain HTTP, `expose: tcp`, or a request that a load balancer has decrypted | Serves it. It has been in the clear outside `sites` already. |
+| TLS with no name, or HTTP/1 or gRPC under another name | Serves it, since that client would come back the same. |
+| Any TLS before the upgrade is finished, or if no node within `sites` has a port for HTTPS | Serves it. |
+
+Nothing of these is cached or stored there.
 
 ## What it costs
 
-- A load balancer must route such a service by its host. That breaks the older rule that any gateway takes any request.
+- A handshake through a gateway abroad takes its round trips to `sites`, and one more to open the link. That gateway no longer serves static reads from its cache over TLS.
+- That gateway cannot see where a request ends, so even a clean stop resets the connections that it carries. If it reaches no gateway within `sites`, the client gets a reset before the handshake, and no 503.
+- Each such connection counts as nine at both nodes, for the link's window, and takes two descriptors at the second.
+- Every ClientHello is parsed twice.
+- A stream that was open at a site when a deploy gave that up goes on until it ends.
 - If no gateway within `sites` is healthy, DNS fails the query.
 - Giving up a site takes as long as moving its members, and exits 4 while any node is down. Each later deploy of a service with `sites` asks for its status once.
-- Tests that used `sites` only to get a gateway without a member had to find another way.
 
 Nothing here was timed.
 
-**Tests.** `TestAGatewayOutsideAServicesSitesTakesNoneOfItsRequests`, `TestAGatewayWithAnOldRecordPassesOnNoResponseAtASiteThatWasGivenUp`, `TestOnlyGatewaysWithinAServicesSitesAreNamed`,
-`TestAPublicPortIsOpenOnlyWithinItsServicesSites`, `TestADeployReturnsOnlyOnceMembersHaveLeftTheSitesThatItGivesUp`, `TestADeployNamesTheNodesThatMayStillServeThePublic`, `TestADeployTakesEveryInstanceOutOfASiteThatItGivesUp`.
+**Tests.** `TestAGatewayOutsideAServicesSitesPassesItsTLSOnUnread`, `TestAConnectionThatIsPassedOnKeepsItsClientAndHowItEnds`, `TestAGatewayAbroadRefusesOnlyWhatANewConnectionWouldKeepFromIt`,
+`TestOnlyGatewaysWithinAServicesSitesAreNamed`, `TestADeployReturnsOnlyOnceMembersHaveLeftTheSitesThatItGivesUp`, `TestADeployNamesTheNodesThatMayStillServeThePublic`.

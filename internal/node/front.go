@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,8 @@ type front struct {
 
 	certificates *certs.Source
 	servers      port.Servers
+	// diverter is set once the port for HTTPS is served.
+	diverter atomic.Pointer[port.Diverter]
 	// inner takes the HTTP connections that come through tunnels.
 	inner       port.Inner
 	innerServer *http.Server

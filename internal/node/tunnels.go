@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/netip"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -32,8 +33,8 @@ func (n *node) newDialer() *tunnel.Dialer {
 	received := counter("received_bytes_total", "Bytes that those connections have received from the app.")
 	return tunnel.NewDialer(tunnel.Config{
 		Peers: n.peers, Local: n.host.Connect, Deadline: cmp.Or(n.RequestDeadline, gateway.DefaultDeadline),
-		Gateway: n.connectToGateway,
-		Nodes:   n.nodesWithinSitesOf,
+		Gateway: n.connectToGateway, Admit: n.admit,
+		Nodes: n.nodesWithinSitesOf,
 		Meter: func(target tunnel.Target) tunnel.Meter {
 			name := id.ParentOf(target.Service.Name)
 			opened.WithLabelValues(name).Inc()
@@ -114,10 +115,14 @@ func (n *node) servePublicPorts(ctx context.Context, limited net.Listener) {
 
 // divertTLS takes the connections for `expose: tls` from those of a server for HTTPS.
 func (n *node) divertTLS(ctx context.Context, server *http.Server, limited net.Listener) net.Listener {
-	return port.Divert(limited, server.TLSConfig.Clone(), port.Diversion{
+	diverter := port.Divert(limited, server.TLSConfig.Clone(), port.Diversion{
 		HandshakeTimeout: server.ReadHeaderTimeout, Wants: n.directory().hasTLSPort,
-		Serve: func(conn *tls.Conn, host string) { n.servePublic(ctx, conn, n.directory().tlsPortAt(host)) },
+		Serve:    func(conn *tls.Conn, host string) { n.servePublic(ctx, conn, n.directory().tlsPortAt(host)) },
+		PassesOn: n.passesOn,
+		PassOn:   func(conn stream.Conn, host string, client netip.AddrPort) { n.passOn(ctx, conn, host, client) },
 	})
+	n.front.diverter.Store(diverter)
+	return diverter
 }
 
 func (n *node) servePublic(ctx context.Context, conn net.Conn, find tunnel.Finder) {

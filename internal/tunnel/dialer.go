@@ -60,6 +60,8 @@ type Config struct {
 	Local Opener
 	// Gateway opens a connection to this node's gateway, for a target that has ThroughGateway.
 	Gateway func(Target) stream.Conn
+	// Admit opens a connection to this node's port for HTTPS.
+	Admit func(Passage) (stream.Conn, error)
 	// Deadline is for how long a primary is looked for.
 	Deadline time.Duration
 	// Meter, if set, returns what is told of a new connection's traffic.
@@ -180,6 +182,9 @@ func (d *Dialer) openHere(ctx context.Context, request Request) (stream.Conn, er
 	if to := request.RelayTo; to != "" {
 		request.RelayTo, request.Unreachable = "", ""
 		return d.openAt(ctx, to, request)
+	}
+	if request.Passage != nil {
+		return d.cfg.Admit(*request.Passage)
 	}
 	return d.cfg.Local(ctx, request)
 }

@@ -43,6 +43,8 @@ type Request struct {
 	Unreachable id.Node
 	// RelayTo, if set, has the receiver pass the request on to that node.
 	RelayTo id.Node
+	// Passage, if set, asks for the receiver's own port for HTTPS, and not for a primary's port.
+	Passage *Passage `json:",omitempty"`
 }
 
 // Opener opens connections. If its error is an *[exchange.Refused], that may say where else to ask.

@@ -34,6 +34,8 @@ var (
 	LogStamps = Feature{since: 4}
 	// UnarchivedInstances lets a tombstone say that the archive may lack the last writes of the service's instances.
 	UnarchivedInstances = Feature{since: 5}
+	// Passages lets a node outside a spec's `sites` pass a TLS connection to a node within them.
+	Passages = Feature{since: 5}
 	// QueueManifests lets a log of queued writes say that its list of services is whole.
 	QueueManifests = Feature{since: 5}
 	// RollCalls lets a catalog that has restarted wait for most nodes to say that it has lost nothing.

@@ -6,7 +6,7 @@
 
 **Cause.** The spool wrote bodies as they came.
 
-**Fix.** Each of the spool's files is encrypted, by AES-CTR, with a random key that is only in memory. That holds at every node, so the spool need not know of sites. [Such a gateway now refuses the public](../sites-at-the-gateway.md).
+**Fix.** Each of the spool's files is encrypted, by AES-CTR, with a random key that is only in memory. That holds at every node, so the spool need not know of sites. [Such a gateway now passes TLS on unread](../sites-at-the-gateway.md).
 
 **Cost.** One pass of AES for each time that a large body is written or read. It was not measured.
 

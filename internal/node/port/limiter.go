@@ -119,6 +119,8 @@ type tally struct {
 	extraPlaces atomic.Int64
 	// isLean is set if it is read through a [leanConn].
 	isLean atomic.Bool
+	// linkPlaces is what a link to another node adds to its weight.
+	linkPlaces atomic.Int64
 }
 
 type countedKey struct{}
@@ -168,10 +170,15 @@ func (c *tally) setExtraPlaces(places int64) {
 	}
 }
 
+func (c *tally) addLink() {
+	c.linkPlaces.Store(linkPlaces)
+	c.weigh(c.headBytes.Load())
+}
+
 func headPlaces(headBytes int64) int64 { return headBytes * headGrowth / fair.PlaceBytes }
 
 func (c *tally) weigh(headBytes int64) {
-	c.place.Weigh(1 + c.extraPlaces.Load() + headPlaces(headBytes))
+	c.place.Weigh(1 + c.extraPlaces.Load() + c.linkPlaces.Load() + headPlaces(headBytes))
 	c.limiter.connections.ShedOver(c.limiter.limits.MemoryBytes / fair.PlaceBytes)
 }
 

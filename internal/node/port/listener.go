@@ -62,21 +62,35 @@ func (l *limitedListener) acceptFrom(listener *net.TCPListener, isRaw bool) (net
 		if err != nil {
 			return nil, err
 		}
-		if l.open.Load() >= int64(l.limits.Connections) && !l.connections.Shed() {
-			_ = tcp.Close() // Every connection is being served, which the handlers' own bounds should prevent.
+		conn := l.admit(tcp, tcp.RemoteAddr(), 1)
+		if conn == nil {
 			continue
 		}
-		l.open.Add(1)
-		client, isProxy := l.clientAt(tcp.RemoteAddr().String())
-		conn := &countedConn{Conn: socket.New(tcp), listener: l}
-		if conn.origin = conn.Conn; isProxy {
+		_, isProxy := l.clientAt(tcp.RemoteAddr().String())
+		if isProxy {
 			conn.origin = &proxied{conn: conn.Conn, named: conn.belongTo, isRaw: isRaw}
 		}
-		conn.LimitUnsent(maxUnsentBytes)
-		l.join(conn, client, func() { _ = conn.release() })
-		conn.Charge(client, func() { _ = conn.Close() })
 		return conn, nil
 	}
+}
+
+// admit counts a new connection against whoever is at an address. If there is no room it closes it, and returns nil.
+func (l *limitedListener) admit(tcp *net.TCPConn, from net.Addr, descriptors int64) *countedConn {
+	for range descriptors {
+		isFull := l.open.Load()+descriptors > int64(l.limits.Connections)
+		if isFull && !l.connections.Shed() {
+			_ = tcp.Close() // Every connection is being served, which the handlers' own bounds should prevent.
+			return nil
+		}
+	}
+	l.open.Add(descriptors)
+	client, _ := l.clientAt(from.String())
+	conn := &countedConn{Conn: socket.New(tcp), listener: l, descriptors: descriptors}
+	conn.origin = conn.Conn
+	conn.LimitUnsent(maxUnsentBytes)
+	l.join(conn, client, func() { _ = conn.release() })
+	conn.Charge(client, func() { _ = conn.Close() })
+	return conn
 }
 
 func (l *limitedListener) clientAt(address string) (client string, isProxy bool) {
@@ -93,11 +107,15 @@ type countedConn struct {
 	tally
 	listener *limitedListener
 	// origin is the connection without a load balancer's header.
-	origin interface {
-		io.Reader
-		RemoteAddr() net.Addr
-	}
-	released atomic.Bool
+	origin      source
+	descriptors int64
+	released    atomic.Bool
+}
+
+// source has a client's bytes, and its address.
+type source interface {
+	io.Reader
+	RemoteAddr() net.Addr
 }
 
 // belongTo makes a load balancer's connection count against the client that it has named.
@@ -140,6 +158,6 @@ func (c *countedConn) release() error {
 	if c.released.Swap(true) {
 		return nil
 	}
-	c.listener.open.Add(-1)
+	c.listener.open.Add(-c.descriptors)
 	return c.Conn.Close()
 }

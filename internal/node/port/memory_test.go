@@ -26,6 +26,7 @@ func likeAGateway(t *testing.T, limits Limits) *crowded {
 	server := &http.Server{Handler: http.NotFoundHandler(), TLSConfig: newCrowded(t, true).TLS.Clone()}
 	limited := LimitClients(server, testkit.Must(net.Listen("tcp", "127.0.0.1:0")), limits)
 	none := Diversion{HandshakeTimeout: time.Minute, Wants: func(string) bool { return false }}
+	none.PassesOn = none.Wants
 	listener := Divert(limited, server.TLSConfig.Clone(), none)
 	testkit.Run(t, func(ctx context.Context) {
 		context.AfterFunc(ctx, func() { _ = server.Close() })

@@ -3,13 +3,16 @@ package port
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/mholt/acmez/v3"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 // rawPreambleWait is how long a load balancer's connection to a raw port may take to begin the PROXY protocol's header.
@@ -44,11 +47,14 @@ type Diversion struct {
 	// Serve takes over such a connection, on a goroutine of its own.
 	Serve            func(conn *tls.Conn, host string)
 	HandshakeTimeout time.Duration
+	// PassesOn, if set, is asked first, and must not block either. PassOn then takes over before the handshake.
+	PassesOn func(host string) bool
+	PassOn   func(conn stream.Conn, host string, client netip.AddrPort)
 }
 
 // Divert does the TLS handshakes of a listener's connections. The listener that it returns has those that
 // are not diverted, even if the handshake has failed, since the server explains that to a client without TLS.
-func Divert(listener net.Listener, config *tls.Config, to Diversion) net.Listener {
+func Divert(listener net.Listener, config *tls.Config, to Diversion) *Diverter {
 	shared := config.Clone()
 	shared.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		offered := hello.SupportedProtos
@@ -60,26 +66,44 @@ func Divert(listener net.Listener, config *tls.Config, to Diversion) net.Listene
 		raw.NextProtos = offered[max(len(offered)-1, 0):]
 		return raw, nil
 	}
-	l := &divertingListener{Listener: listener, queue: newQueue()}
+	l := &Diverter{Listener: listener, queue: newQueue(), config: shared, to: to}
 	go func() {
 		for l.ctx.Err() == nil {
 			if conn, err := listener.Accept(); err != nil {
 				l.offer(nil, err) // The server decides whether to go on, and paces that.
 			} else {
-				go l.shakeHands(tls.Server(conn, shared), to)
+				go l.sort(conn)
 			}
 		}
 	}()
 	return l
 }
 
-type divertingListener struct {
+// Diverter is the listener that [Divert] makes.
+type Diverter struct {
 	net.Listener
 	*queue
+	config   *tls.Config
+	to       Diversion
+	loopback loopback
 }
 
-func (l *divertingListener) shakeHands(conn *tls.Conn, to Diversion) {
-	_ = conn.SetDeadline(time.Now().Add(to.HandshakeTimeout)) // fails only if the handshake will
+func (l *Diverter) sort(conn net.Conn) {
+	// This waits for a load balancer's header, under a deadline of its own.
+	conn.RemoteAddr()
+	_ = conn.SetDeadline(time.Now().Add(l.to.HandshakeTimeout)) // fails only if the handshake will
+	if l.to.PassesOn != nil {
+		host := peekHost(unwrap(conn))
+		if host != "" && l.to.PassesOn(host) {
+			l.passOn(unwrap(conn), host)
+			return
+		}
+	}
+	l.shakeHands(conn)
+}
+
+func (l *Diverter) shakeHands(raw net.Conn) {
+	conn, to := tls.Server(raw, l.config), l.to
 	err := conn.HandshakeContext(l.ctx)
 	state := conn.ConnectionState()
 	isChallenge := state.NegotiatedProtocol == acmez.ACMETLS1Protocol
@@ -91,11 +115,13 @@ func (l *divertingListener) shakeHands(conn *tls.Conn, to Diversion) {
 	to.Serve(conn, state.ServerName)
 }
 
-func (l *divertingListener) Accept() (net.Conn, error) { return l.take() }
+// Accept implements [net.Listener].
+func (l *Diverter) Accept() (net.Conn, error) { return l.take() }
 
-func (l *divertingListener) Close() error {
+// Close implements [net.Listener].
+func (l *Diverter) Close() error {
 	l.end()
-	return l.Listener.Close()
+	return errors.Join(l.Listener.Close(), l.loopback.close())
 }
 
 // queue hands connections to a server's calls of Accept.
