@@ -44,13 +44,26 @@ Logs, caches and temporary files are excused only if the spec has a `state`. Wit
 - That to open a directory means to list it. An overlay opens one to ask for its flags as it copies it up, so each temporary file of the primary's replaced the reader.
 - That mounting needs no room. The kernel makes files to probe its upper file system, so an app that had used up its files could never have started again to delete some.
 
+## Failover
+
+The primary's node was killed eight times under each build, in alternation, on three sites 20 ms apart. The app starts in a few milliseconds, and had been
+busy, so a standby waited. The figure is the longest gap between two writes that succeeded. The machine was busy, with a load of 50 to 130 on 32 cores.
+
+| | Median | Each run, in ms |
+|---|---|---|
+| 0.4.0 | 103 ms | 100, 121, 129, 103, 94, 103, 95, 454 |
+| With layers | 103 ms | 610, 179, 99, 130, 106, 84, 101, 99 |
+
+All sixteen used the container that waited. The two slow runs were not traced. A cold start was not measured.
+
 ## What it costs
 
-- **A read that logs to a file waits for a commit.** `scratch` avoids that.
+- **A read that logs to a file waits for a commit.** In the first trial, with sites 40 ms apart, that took it from 4 ms to 47 ms. `scratch` avoids that.
 - Each cold start commits a few changes of the overlay's own, even if the app writes nothing.
 - A start of the primary's app makes its standbys fill their caches again.
 - A file of the image is replicated whole at its first change.
 - Old layers take room until a command erases them, litter included.
+- A live reader whose start changes many files, as by `chown -R`, has them all listed after each answer.
 - A start that writes other bytes each time, outside litter, turns readers off and holds up a new image.
 
 ## What it misses

@@ -284,7 +284,9 @@ func TestBadInputIsRefusedAndTheNeighboursGoOn(t *testing.T) {
 	s.Must(errors.Join(os.Symlink(outside, filepath.Join(imported, "out")), os.WriteFile(filepath.Join(imported, "su"), nil, 0o755),
 		os.Chmod(filepath.Join(imported, "su"), 0o755|fs.ModeSetuid)))
 	linked := imageWith(s.Cluster, nil, tar.Header{Typeflag: tar.TypeSymlink, Name: "l", Linkname: outside}, tar.Header{Name: "l/escaped"})
-	n := s.mallory.Deploy(spec.With(rig.Spec{"image": linked, "resources": rig.Spec{"memory": "256MiB"}}), "--import", imported, "--primary", "london")
+	// It fills its root, which must leave room in its state.
+	spec = spec.With(rig.Spec{"image": linked, "scratch": "/", "resources": rig.Spec{"memory": "256MiB"}})
+	n := s.mallory.Deploy(spec, "--import", imported, "--primary", "london")
 	says(t, n.Expect("200", streetNode, "POST /plant", ""), syscall.EPERM.Error())
 	n.Expect("200", streetNode, "POST /fill?keep&path=/data/out/escaped", "")
 	n.Verify()
