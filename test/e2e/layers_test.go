@@ -158,3 +158,16 @@ func TestAnAppThatLogsOnATimerSleeps(t *testing.T) {
 	s := c.Deploy(spec, "--primary", "london")
 	s.Await("sleep", func(seen status.Service) bool { return seen.Asleep })
 }
+
+func TestStatusSuggestsScratchForWhatReadsLog(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := drawerSpec().With(rig.Spec{"state": "/data"}).WithEnv("ACCESS_LOG", "/var/log/app/access")
+	s := c.Deploy(spec, "--primary", "london")
+	s.Await("a suggestion", func(seen status.Service) bool {
+		for range 50 {
+			s.Expect("200", "london-1", "GET /pid", "")
+		}
+		return strings.Contains(fmt.Sprint(seen.Warnings), `"/var/log/app/access"`)
+	})
+}

@@ -23,6 +23,7 @@ type largest struct {
 
 // FileWarnings returns what a tenant should know about the service's files.
 func (l *Leader) FileWarnings() (warnings []string) {
+	warnings = l.litterWarnings()
 	current := l.cfg.Store.Releases().Current
 	if !current.Spec.Layered && l.cfg.Gate.Allows(version.Layers) {
 		warnings = append(warnings, noLayersWarning)

@@ -138,7 +138,7 @@ func (fs *fileSystem) excuses(inode volume.Inode) bool {
 	file, isApps := layers.Locate(fs.nodes.path(inode))
 	isLitter := isApps && fs.opts.Litter.ReaderMayChange(file.Path)
 	if isLitter {
-		fs.littered.Store(true)
+		fs.lastLitter.Store(&file)
 	}
 	return isLitter || !isApps
 }
