@@ -50,6 +50,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Requests
 
+- **A reader can show half of background work:** `TestNoReaderIsShownHalfOfTheSecondOfTwoPipelinedMessages`. [A bare server need not](stated-limits.md#what-stays-a-known-issue), and [no cut shows such work](hiding-work.md#what-remains).
 - **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A key does not outlast redirects that return to a URL [by way of a read](bugs/a-chain-of-redirects-that-returned-looped.md):** `TestAChainOfRedirectsMayReturnToAURLByWayOfARead`.

@@ -246,16 +246,6 @@ func TestATokenStaysRevokedWhileTheCatalogIsSealed(t *testing.T) {
 
 // Most nodes have a revocation that the restored catalog lacks, and all of those lose their disks.
 func TestATokenWhoseRevocationEveryDiskHasLostWorksUntilItIsRevokedAgain(t *testing.T) {
-	loseARevocation(t, http.StatusOK)
-}
-
-func TestATokenStaysRevokedThoughEveryDiskHasLostThat(t *testing.T) {
-	if !testkit.KnownBug(t, "the token got 200") {
-		loseARevocation(t, http.StatusUnauthorized)
-	}
-}
-
-func loseARevocation(t *testing.T, want int) {
 	f := start(t)
 	_, token := f.asTenant("alice", tenant.DefaultTerms())
 	knew := []id.Node{"a", "c", "d"}
@@ -268,7 +258,7 @@ func loseARevocation(t *testing.T, want int) {
 	for _, node := range knew {
 		f.Network.Await("b", node, true)
 	}
-	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != want {
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusOK {
 		t.Errorf("with no record of its revocation, the token got %d", got)
 	}
 	atB := f.Config

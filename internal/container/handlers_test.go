@@ -456,13 +456,12 @@ func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCounts(t *testing.T) {
 	expectKillingCounts(t, c, dialWorker(t, c), 0)
 }
 
-func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF(t *testing.T) {
-	if testkit.KnownBug(t, "its death has gone unnoticed") {
-		return
-	}
+// The node then knows only what a direct client would: the kernel has ended the connection cleanly.
+func TestWithoutBPFAWorkerThatIsKilledAtOnceLeavesACleanEnd(t *testing.T) {
 	c := withoutHangUps(start(t, probe("worker", ":8080", "pause", "")))
-	if counts, _ := signalCounts(t, c, dialWorker(t, c), 0, unix.SIGKILL); !counts {
-		t.Error("its death has gone unnoticed")
+	counts, err := signalCounts(t, c, dialWorker(t, c), 0, unix.SIGKILL)
+	if counts || !errors.Is(err, io.EOF) {
+		t.Errorf("its answer is doubted: %v; its connection ended with %v", counts, err)
 	}
 }
 

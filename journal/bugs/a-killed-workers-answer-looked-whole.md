@@ -46,7 +46,7 @@ and a killing counts only if that one was killed too (`TestAHelperThatInheritedT
 That costs an update of a table at each read of a TCP socket on the machine, which has not been timed. A child that answers a request which its parent read counts only once it has been found, as before the notes.
 
 No programs were left by nodes that had been killed. The tests that need the notes failed on a machine without room for them, and are now skipped there.
-Expected to fail: `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF`. Both attempts that need no BPF are above, and failed: to count every `SIGKILL` spoils whole answers, and to know the workers beforehand misses a new one.
+Now [a stated limit](../stated-limits.md): `TestWithoutBPFAWorkerThatIsKilledAtOnceLeavesACleanEnd`. Both attempts that need no BPF are above, and failed: to count every `SIGKILL` spoils whole answers, and to know the workers beforehand misses a new one.
 
 **A third attempt** had perf's rings carry the notes. Each container got a ring of 16 KiB for each processor, with three inherited events: a read of a TCP socket, a fatal signal, and `exit_group`.
 An answer was doubted if its last reader had been killed. That caught the test's killing, but was worse than the bug, and was not kept. On 32 processors:

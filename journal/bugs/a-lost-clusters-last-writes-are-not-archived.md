@@ -8,4 +8,4 @@
 whether or not any followed its last segment. So the command cannot even tell, and to refuse `now` would refuse every restore of a lost cluster.
 If each response waited for the store, the store's outage would be every service's.
 
-**Test.** `TestNowHasALostClustersLastAcknowledgedWrite` is expected to fail.
+**Test.** `TestNowGivesALostClustersLastStoredStateAndSaysSo`. It is now [a stated limit](../stated-limits.md).

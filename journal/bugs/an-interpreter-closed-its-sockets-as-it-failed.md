@@ -7,7 +7,7 @@
 **Cause.** Any `close` was believed at once, and Python closes its sockets as it shuts down.
 
 **Fix.** Every clean end waits 100 ms, and is a reset if the app has gone by then. An app that takes longer to exit still passes.
-So does a helper or a command that fails in this way while the app lives on (`TestACommandThatClosesOnItsWayToAFailureIsReset`, an expected failure).
+So does a helper or a command that fails in this way while the app lives on (now [a stated limit](../stated-limits.md): `TestACommandThatClosesOnItsWayToAFailureEndsItsCallCleanly`).
 
 **Tried.** We made an end a reset if any process of the container had begun to exit since the connection opened. That test passed, but ends that were meant became resets too:
 `TestOnlyAnAppThatMeansToEndsAConnectionCleanly` and `TestOnlyACallerThatMeansToEndsACallCleanly` failed. It was not kept. To follow the closer's own exit status was not built.

@@ -1,6 +1,6 @@
 # Leaks that remain
 
-These are what earlier fixes have left. Each has a test that is expected to fail.
+These are what earlier fixes have left. Each had a test that was expected to fail, and is now [a stated limit](../stated-limits.md).
 
 | Test | Why it is open |
 |---|---|

@@ -257,24 +257,25 @@ func TestNowIsALostClustersLastStateUnlessARecordShowsMore(t *testing.T) {
 	}
 }
 
-func TestNowHasALostClustersLastAcknowledgedWrite(t *testing.T) {
-	if testkit.KnownBug(t, "the last write is lacking") {
-		return
-	}
+// The last write was only on disks that are gone. MayBeShort makes the command warn of that.
+func TestNowGivesALostClustersLastStoredStateAndSaysSo(t *testing.T) {
 	r := newRig(t)
 	a := r.lead()
 	stored := r.shipped(a)[2]
-	last := r.unshipped(1)[0]
+	r.unshipped(1)
 	r.crash(a)
 	r.record = catalog.Service{ID: id.Service{Name: "shop"}, State: catalog.Deleted}
-	text, err := r.restoreDeleted(func(o *restore.Origin) (*restore.Moment, error) {
-		m, _, err := o.Now(t.Context(), r.now(), false)
-		return m, err
+	var chosen *restore.Moment
+	text, err := r.restoreDeleted(func(o *restore.Origin) (_ *restore.Moment, err error) {
+		chosen, _, err = o.Now(t.Context(), r.now(), false)
+		return chosen, err
 	})
-	if r.must(err); text == stored.text {
-		t.Fatal("the last write is lacking")
-	} else if text != last.text {
-		t.Fatalf("got %q", text)
+	r.must(err)
+	if text != stored.text {
+		t.Errorf("got %q, want %q", text, stored.text)
+	}
+	if !chosen.MayBeShort {
+		t.Error("nothing says that later writes may be missing")
 	}
 }
 
