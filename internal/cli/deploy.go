@@ -129,7 +129,7 @@ func newDeployCommand() *cobra.Command {
 		deployed, err := deploy(cmd.Context(), client, file, request, *importDir, progress)
 		progress.close()
 		if err != nil {
-			return err
+			return explainOlderNode(err)
 		}
 		if err := printResult(cmd, deployed, printDeployed); err != nil {
 			return err

@@ -16,7 +16,7 @@ type jobChoices struct{ run, skip []string }
 func addJobFlags(cmd *cobra.Command) *jobChoices {
 	var c jobChoices
 	cmd.Flags().StringSliceVar(&c.run, "run-job", nil, "with --import, a `job` with at_deploy to run on that data")
-	cmd.Flags().StringSliceVar(&c.skip, "skip-job", nil, "with --import, a `job` with at_deploy that has run on it already")
+	cmd.Flags().StringSliceVar(&c.skip, "skip-job", nil, "with --import, a `job` with at_deploy that has run on it")
 	return &c
 }
 
