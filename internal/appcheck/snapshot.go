@@ -20,8 +20,8 @@ func (t *trial) excuse(i int, write Sample, s sighting) bool {
 	case t.treatedAsStranger(read, s):
 		t.find(SnapshotReaders, Failed, seen+"That is how the app treats a cookie or token that it does not know. It keeps its sessions "+
 			"outside its replicated files, as in memory, so readers would log its users out.")
-		t.find(StateInside, Warned, fmt.Sprintf("Its sessions are not replicated, so a failover, a move or sleep logs users out. "+
-			"What %s shows to a user could not be tested.", read.Request))
+		t.find(StateInside, Warned, fmt.Sprintf("Its sessions are not replicated, so a failover, a move or sleep logs "+
+			"users out. What %s shows to a user could not be tested.", read.Request))
 	// The write did reach the files, since a process that starts on the earlier ones answers otherwise.
 	case s.recovered && s.noise.differ(s.fresh, s.others[0]) != nil:
 		t.find(SnapshotReaders, Failed, seen+"The second instance changed its files as it started. Such recovery is right after a crash, "+

@@ -135,10 +135,16 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		"rewrites-and-forgets": {recovers: "failed: as it did before any write", snapshot: "untested", live: "any"},
 		"counts-reads":         {pure: "failed: in a directory of its own", snapshot: "failed: could not answer it", live: `failed: "hits"`},
 		"makes-sessions":       {pure: `failed: made "session-`, snapshot: "failed: could not answer it", live: "failed: could not stay up"},
-		"ticks":                {pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: tick"},
+		"ticks": {
+			pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: tick",
+		},
 		// A live reader's move may undo the temporary file, so the reason can also be that the app exited.
-		"ticks-by-renaming":    {pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
-		"ticks-from-the-start": {pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
+		"ticks-by-renaming": {
+			pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up",
+		},
+		"ticks-from-the-start": {
+			pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up",
+		},
 
 		"half-in-memory": {
 			inside: "failed: only in memory", first: "untested", recovers: "untested", snapshot: "untested", live: "untested",
@@ -244,7 +250,8 @@ func TestDisposableFilesAreOfferedOnlyIfTheyHoldNoData(t *testing.T) {
 	declare := func(names ...string) func(*spec.Spec) { return func(s *spec.Spec) { s.Disposable = names } }
 	t.Run("none is declared", func(t *testing.T) {
 		report := testkit.Must(tryWith(t, declare(), images.Quaystall, "serve", "/healthz", samples))
-		if !report.Any(appcheck.Failed) || !report.LiveMayStay || !slices.Equal(report.Disposable, []string{"quaystall.db-shm"}) {
+		offersShm := slices.Equal(report.Disposable, []string{"quaystall.db-shm"})
+		if !report.Any(appcheck.Failed) || !report.LiveMayStay || !offersShm {
 			t.Errorf("got %+v", report)
 		}
 	})

@@ -215,8 +215,8 @@ func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 	} else if len(files) > 0 {
 		where += ", or in " + listPaths(slices.Collect(maps.Keys(files)))
 	}
-	t.find(StateInside, Failed, fmt.Sprintf("%s, and they still differed %v later. The data may be %s, so a failover would lose it.",
-		seen, latePatience, where))
+	t.find(StateInside, Failed, fmt.Sprintf(
+		"%s, and they still differed %v later. The data may be %s, so a failover would lose it.", seen, latePatience, where))
 	t.find(WritesFirst, Untested, "This needs an app whose data reaches replicated files.")
 	return nil
 }

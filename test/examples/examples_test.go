@@ -209,10 +209,8 @@ func (e example) recommendedReaders(c *rig.Cluster) string {
 
 var lostToAKill = regexp.MustCompile(`it answered as it did before any write|it had lost what it had acknowledged`)
 
-var hiddenByTimer = regexp.MustCompile(`^(With|Soon after a start, and with) no request at all`)
-
-// check runs `driftwell check`, which must exit 0. It must exit 1 instead in three cases: there were no samples to
-// test something with, the app's timer hides what reads do, or an app which overwrites in place has lost data.
+// check runs `driftwell check`, which must exit 0. It must exit 1 instead in two cases: there were no samples to
+// test something with, or one of its kills has shown that an app which overwrites in place loses data.
 func (e example) check(c *rig.Cluster, specFile string, flags ...string) (report appcheck.Report) {
 	c.T.Helper()
 	args := append([]string{"check", specFile, "--json"}, flags...)
@@ -230,8 +228,6 @@ func (e example) check(c *rig.Cluster, specFile string, flags ...string) (report
 		switch {
 		case !f.Required || f.Outcome == appcheck.Passed || f.Outcome == appcheck.Warned:
 		case f.Outcome == appcheck.Failed && isKnown:
-			mustFail = true
-		case f.Outcome == appcheck.Untested && f.Question == appcheck.PureReads && hiddenByTimer.MatchString(f.Detail):
 			mustFail = true
 		case f.Outcome == appcheck.Untested && (mustFail || !disk.Exists(samples)): // That loss ends the trial.
 			mustFail = true
