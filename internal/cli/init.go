@@ -147,11 +147,10 @@ func (d starter) draft(cmd *cobra.Command, args []string, output string) (string
 	if err := d.complete(declared); err != nil {
 		return "", usageError{err}
 	}
-	d.scratch = spec.UsualScratch(slices.Concat(d.state, declared.Volumes),
-		slices.Concat(d.command, declared.Command, declared.Env))
+	d.scratch = spec.UsualScratch(slices.Concat(d.state, declared.Volumes), slices.Concat(d.command, declared.Settings()))
 	// A cache that is scratch rules out live readers, so it is listed only where it could be of use.
 	d.scratch = slices.DeleteFunc(d.scratch, func(dir string) bool {
-		return dir == spec.CacheDir && image.Lacks(cmd.Context(), args[0], dir)
+		return dir == spec.CacheDir && image.Lacks(cmd.Context(), args[0], spec.IsAppsCache)
 	})
 	text := d.text(declared)
 	if _, err := spec.Parse(output, []byte(text)); err != nil {

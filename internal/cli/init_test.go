@@ -78,13 +78,21 @@ func TestInitNeedsNoStateAndKeepsLogsLocal(t *testing.T) {
 			t.Errorf("the volumes %q gave:\n%s", volumes, text)
 		}
 	}
-	var files bytes.Buffer
-	testkit.Check(t, tar.NewWriter(&files).AddFS(fstest.MapFS{"var/cache/apt/list": {}}))
-	layer := static.NewLayer(files.Bytes(), types.DockerUncompressedLayer)
-	built := testkit.Must(mutate.AppendLayers(empty.Image, layer))
-	testkit.Check(t, tarball.WriteToFile(sh.path("debian.tar"), name.MustParseReference("shop"), built))
-	if text := sh.run("init $DIR/debian.tar -o - --port 80 -- /shop", exitOK); !strings.Contains(text, "/var/cache]") {
-		t.Errorf("an image with a cache gave:\n%s", text)
+}
+
+// A cache under `scratch` rules out live readers.
+func TestInitListsNoCacheThatOnlyTheBaseSystemUses(t *testing.T) {
+	sh := newShell(t)
+	for file, isListed := range map[string]bool{"var/cache/apt/list": false, "var/cache/nginx/pages": true} {
+		var files bytes.Buffer
+		testkit.Check(t, tar.NewWriter(&files).AddFS(fstest.MapFS{file: {}}))
+		layer := static.NewLayer(files.Bytes(), types.DockerUncompressedLayer)
+		built := testkit.Must(mutate.AppendLayers(empty.Image, layer))
+		testkit.Check(t, tarball.WriteToFile(sh.path("debian.tar"), name.MustParseReference("shop"), built))
+		text := sh.run("init $DIR/debian.tar -o - --port 80 -- /shop", exitOK)
+		if strings.Contains(text, "/var/cache]") != isListed {
+			t.Errorf("an image with %s gave:\n%s", file, text)
+		}
 	}
 }
 

@@ -188,7 +188,8 @@ func TestEveryMountHasItsDirectory(t *testing.T) {
 			services: web + "volumes: [/data], tmpfs: [/cache, /tmp, /data/run]}", want: "scratch [/cache /data/run /tmp ",
 		},
 		"a sidecar's": {
-			services: shop + "db: {image: postgres, volumes: [/db], tmpfs: [/db/run]}", want: "db makes [], has scratch [/db/run ",
+			services: shop + "db: {image: postgres, volumes: [/db], tmpfs: [/db/run]}",
+			want:     "db makes [], has scratch [/db/run ",
 		},
 		"in a read-only share": {
 			services: shop + "db: {image: postgres, volumes: ['data:/web:ro', /web/own]}", want: "db makes [/web/own]",

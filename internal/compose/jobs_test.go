@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -49,7 +50,7 @@ func TestNothingMakesAJobRunAtEveryStart(t *testing.T) {
 	try(t, map[string]example{
 		"an awaited seed":    {services: fmt.Sprintf(awaitsJob, "completed_successfully", "rake db:seed"), want: atDeploys},
 		"which is awaited":   {services: fmt.Sprintf(awaitsJob, "completed_successfully", "/job"), want: "job runs once"},
-		"a plain depends_on": {services: fmt.Sprintf(awaitsJob, "started", "setup"), want: "job runs until-done at 0"},
+		"a plain depends_on": {services: fmt.Sprintf(awaitsJob, "started", "setup"), want: "job runs once at 0"},
 		"an unread image":    {services: shop + "job: {build: .}" + needsJob, want: atDeploys},
 		"no known port":      {services: shop + "job: {image: shop, command: [/job]}" + needsJob, want: atDeploys},
 	})
@@ -65,5 +66,64 @@ func TestAServerIsNoJob(t *testing.T) {
 		if !strings.Contains(got, want) || strings.Contains(got, atDeploys) {
 			t.Errorf("want %q in:\n%s", want, got)
 		}
+	}
+}
+
+// Clients can write while a job that nothing awaits is running, and a failover would then start it again.
+func TestNoRequestIsServedBeforeAJobHasEnded(t *testing.T) {
+	examples := map[string]example{}
+	for line, want := range map[string]string{
+		"seed: {image: plain, depends_on: [web]}":                             "seed runs once",
+		"dbSeed: {image: plain, entrypoint: /entrypoint.sh}":                  "dbseed runs once",
+		"fixtures: {image: postgres}":                                         "fixtures runs once at 0",
+		"job: {image: plain, command: /seed.py db-server}":                    "job runs once",
+		"job: {image: plain, command: manage.py loaddata shop}":               "job runs once",
+		"job: {image: plain, command: sh -c '/seed.py && echo done'}":         "job runs once",
+		"job: {image: plain, command: /migrate.sh, restart: on-failure}":      "job runs once",
+		"job: {image: plain, command: /tables, restart: 'no'}":                "job runs once",
+		"job: {image: plain, command: /seed.py, healthcheck: {test: /done}}":  "job runs once",
+		"job: {image: plain, command: celery -A shop worker, restart: 'no'}":  "job runs until-done",
+		"job: {image: plain, command: sh -c 'manage.py migrate && /consume'}": "job runs until-done",
+		"password-reset-worker: {image: plain}":                               "worker runs until-done",
+		"seed: {image: plain, restart: always}":                               "seed runs  at 0",
+	} {
+		examples[line] = example{services: shop + line, want: want}
+	}
+	examples["a policy that all share"] = example{want: "job runs until-done",
+		services: "web: {image: shop, ports: ['80:8080'], restart: 'no'}\njob: {image: plain, restart: 'no'}"}
+	try(t, examples)
+}
+
+func TestAJobThatCallsTheAppStartsAfterIt(t *testing.T) {
+	d := testkit.Must(example{services: shop + "seed: {image: plain, command: curl http://web:8080/fill}"}.convert(t))
+	if job := d.Sidecars[0]; !job.AfterApp || job.Run != spec.RunOnce {
+		t.Errorf("it runs %q, and after the app: %v", job.Run, job.AfterApp)
+	}
+}
+
+// It never counts as done, so each failover would run it again.
+func TestAJobThatIdlesAfterItsWorkIsRefused(t *testing.T) {
+	const neverExits = "does not exit"
+	job := func(keys string) string { return shop + "job: {image: plain, " + keys + "}" }
+	try(t, map[string]example{
+		"a sleep": {services: job("command: sh -c '/tables; sleep 1d'"), refusal: neverExits},
+		"a tail":  {services: job("command: sh -c '/tables && exec tail -f /dev/null'"), refusal: neverExits},
+		"a health check": {refusal: neverExits,
+			services: job("command: /seed.py, healthcheck: {test: test -f /done}") +
+				"\nfront: {image: plain, restart: always, depends_on: {job: {condition: service_healthy}}}"},
+		"a worker":        {services: job("command: sh -c '/seed.py && celery worker'"), refusal: neverExits},
+		"a pause":         {services: job("command: sh -c '/tables; sleep 5'"), want: atDeploys},
+		"no work":         {services: job("command: sleep infinity")},
+		"the user's word": {services: job("restart: always, command: sh -c 'cron; sleep infinity'")},
+	})
+}
+
+func TestASlowJobThatLooksLikeAWorkerEndsBeforeAnyRequest(t *testing.T) {
+	if testkit.KnownBug(t, `job runs until-done`) {
+		return
+	}
+	slow := example{services: shop + "job: {image: plain, command: /tables}"}
+	if got := summary(testkit.Must(slow.convert(t))); !strings.Contains(got, "job runs once") {
+		t.Error(got)
 	}
 }

@@ -88,7 +88,6 @@ func (c *conversion) listeningPort(s *service) int {
 func (c *conversion) assignRole(s *service, listeners map[int]*service) {
 	if c.runsOnce(s) {
 		c.makeJob(s, spec.RunOnce)
-		c.StartTimeout += jobTime
 		return
 	}
 	port := c.listeningPort(s)
@@ -103,15 +102,16 @@ func (c *conversion) assignRole(s *service, listeners map[int]*service) {
 	mayServe := port != 0 || len(s.addresses) > 0 || mayHavePort
 	// Without a port to wait for, a job and a server look alike. The latter never exits, and so is not affected.
 	if !s.alwaysRestarts() && port == 0 && len(s.addresses) == 0 {
-		c.makeJob(s, spec.RunUntilDone)
+		c.judgeJob(s)
 	}
 	if !slices.Contains(otherPorts, port) { // Those are often for a feature that is turned off.
 		s.converted.Port = port
 	}
-	c.Sleepless = c.Sleepless || !mayServe // It can only be there for work of its own.
+	mayBeWorker := !mayServe && s.converted.Run != spec.RunOnce
+	c.Sleepless = c.Sleepless || mayBeWorker
 }
 
-// followers returns the services that depend on the web service, directly or not.
+// followers returns the services that depend on the web service, directly or not, and the jobs that call it.
 func (c *conversion) followers() map[*service]bool {
 	found := map[*service]bool{}
 	var visit func(*service)
@@ -124,7 +124,20 @@ func (c *conversion) followers() map[*service]bool {
 		}
 	}
 	visit(c.web)
+	for _, s := range c.services {
+		found[s] = found[s] || slices.Contains(s.needs, c.web) && !c.used(s) && c.seemsToEnd(s)
+	}
 	return found
+}
+
+// chooseHealth keeps one of the app's two forms of a check: the path, unless it has a password. Only a command can
+// refer to a secret.
+func (c *conversion) chooseHealth(hasPassword func(text string) bool) {
+	if hasPassword(c.Health) {
+		c.Health = ""
+	} else if c.Health != "" {
+		c.web.converted.HealthCheck = spec.HealthCheck{}
+	}
 }
 
 // convertHealthCheck makes the start wait for a check. Compose too does nothing else with one.
@@ -151,7 +164,6 @@ func (c *conversion) convertHealthCheck(s *service) {
 	port, path := s.healthURL()
 	if s == c.web && port == s.converted.Port && plainRequest.MatchString(strings.Join(command, " ")) {
 		c.Health = path
-		return
 	}
 	if check.Test[0] == "CMD-SHELL" {
 		command = []string{"/bin/sh", "-c", command[0]}

@@ -20,6 +20,7 @@ import (
 const (
 	// secretWord ends the name of a flag or a setting that takes a password.
 	secretWord = `(?:pass(?:w(?:or)?d|phrase)?|pwd|secret|token|key|auth|credentials?|sig(?:nature)?)`
+	switchWord = `(?i:true|false|yes|no|on|off|none|null|0|1)`
 	// shellWord is a value, with or without quotes.
 	shellWord = `(?:"([^"\n]+)"|'([^'\n]+)'|([^\s"'\x00]+))`
 	// gap lies between two words of a command, which are joined by zero bytes.
@@ -29,14 +30,15 @@ const (
 )
 
 var (
-	secretName = regexp.MustCompile(`(?i)PASS|SECRET|TOKEN|CREDENTIAL|WEBHOOK|KEYS?$|` +
+	secretName = regexp.MustCompile(`(?i)PASS|SECRET|TOKEN|CREDENTIAL|WEBHOOK|(KEYS?|PWD?|SALT|COOKIE)$|` +
 		`(^|[_.-])(KEY|PWD?|SALT|PEPPER|AUTH|DSN|PIN|PSK)($|[_.-])`)
 	// aboutSecret matches the names of settings that say where a password is, or how it is used.
 	aboutSecret = regexp.MustCompile(`(?i)_(FILE|PATH|DIR|METHOD|TYPE|MODE|TTL|EXPIRY|LENGTH|ENABLED?|HOST|USER(NAME)?)$`)
 	// publicName matches those whose values are no secret, even if a password happens to be the same.
 	publicName = regexp.MustCompile(`(?i)(USER|NAME|DB|DATABASE|HOST)$`)
+	isSwitch   = regexp.MustCompile(`^(` + switchWord + `)$`)
 	// noPassword matches a switch, and a variable that a shell will look up.
-	noPassword = regexp.MustCompile(`^((?i)true|false|yes|no|on|off|none|null|0|1|\$\w+|\$\{\w+\})$`)
+	noPassword = regexp.MustCompile(`^(` + switchWord + `|\$\w+|\$\{\w+\})$`)
 	notInName  = regexp.MustCompile(`[^A-Z0-9_]+`)
 	randomText = regexp.MustCompile(`^[\w+=-][\w+/=.-]{23,}$`)
 
@@ -53,7 +55,8 @@ var (
 		regexp.MustCompile(`(?i)(?:-[\w.-]*` + secretWord + `|requirepass|masterauth|\bbearer|\bpassword|identified by)` +
 			`[ \t]+` + shellWord),
 		regexp.MustCompile(`(?:mysql|mariadb)[^;&|]*?[\s\x00]-p` + shellWord),
-		regexp.MustCompile(`(?:(?:redis|valkey)-cli[^;&|]*?[\s\x00]-a|(?:mongo|sqlcmd)[^;&|]*?[\s\x00]-[pP])` + gap + shellWord),
+		regexp.MustCompile(`(?:(?:redis|valkey)-cli[^;&|]*?[\s\x00]-a|(?:mongo|sqlcmd)[^;&|]*?[\s\x00]-[pP])` +
+			gap + shellWord),
 		regexp.MustCompile(`[\s\x00](?:-u|--user)` + gap + `["']?[^\s:\x00]*[^\s\d:\x00][^\s:\x00]*:([^\s"'\x00]+)`),
 	}
 )
@@ -68,7 +71,7 @@ type vault struct {
 
 // isPassword reports whether the whole of a variable's value should be a secret.
 func isPassword(name, value string) bool {
-	if value == "" || noPassword.MatchString(value) {
+	if value == "" || isSwitch.MatchString(value) {
 		return false
 	}
 	looksRandom := randomText.MatchString(value) && strings.ContainsFunc(value, unicode.IsLetter) &&
@@ -81,19 +84,20 @@ func isPassword(name, value string) bool {
 func (c *conversion) extractSecrets() {
 	v := vault{names: map[string]string{}, known: map[string]string{}}
 	v.learn(c)
+	c.chooseHealth(v.hasPassword)
 	for _, s := range c.services {
 		converted := &s.converted
 		for _, name := range slices.Sorted(maps.Keys(converted.Env)) {
 			if value := converted.Env[name]; isPassword(name, value) {
 				converted.Env[name] = v.refer(name, value)
 			} else {
-				converted.Env[name] = v.hide(name+"_PASSWORD", []string{value})[0]
+				converted.Env[name] = v.hide(name+"_PASSWORD", []string{value}, 0)[0]
 			}
 		}
-		converted.Command = v.hide(s.Name+"_PASSWORD", converted.Command)
-		converted.HealthCheck.Command = v.hide(s.Name+"_PASSWORD", converted.HealthCheck.Command)
+		converted.Command = v.hideInCommand(s.Name+"_PASSWORD", converted.Command)
+		converted.HealthCheck.Command = v.hideInCommand(s.Name+"_PASSWORD", converted.HealthCheck.Command)
 		for _, file := range converted.Files {
-			if len(v.find(file.Text)) > 0 || strings.Contains(file.Text, "PRIVATE KEY") {
+			if v.hasPassword(file.Text) || strings.Contains(file.Text, "PRIVATE KEY") {
 				c.PrivateTexts = append(c.PrivateTexts, file.Text)
 			}
 		}
@@ -153,6 +157,8 @@ func (v vault) refer(hint, value string) string {
 	return spec.SecretRef(v.names[value])
 }
 
+func (v vault) hasPassword(text string) bool { return len(v.find(text)) > 0 }
+
 // find returns the bytes of text that belong to a password, as a flag for each, or nil if there are none.
 func (v vault) find(text string) (isSecret []bool) {
 	mark := func(start, end int) {
@@ -190,14 +196,22 @@ func (v vault) find(text string) (isSecret []bool) {
 	return isSecret
 }
 
-// hide returns the words of a command, or a variable's value, with references in place of the passwords.
-func (v vault) hide(hint string, words []string) []string {
+// hideInCommand leaves the program's name, though a password such as "redis" may be a part of it.
+func (v vault) hideInCommand(hint string, command []string) []string {
+	if len(command) > 0 && !strings.Contains(command[0], "=") {
+		return v.hide(hint, command, 1)
+	}
+	return v.hide(hint, command, 0)
+}
+
+// hide returns words with references in place of the passwords, in those from the index first on.
+func (v vault) hide(hint string, words []string, first int) []string {
 	isSecret, hidden := v.find(strings.Join(words, "\x00")), slices.Clone(words)
 	offset := 0
 	for i, word := range words {
 		if strings.Contains(word, spec.SecretRefPrefix) { // It would be taken for a reference, but not inside a secret.
 			hidden[i] = v.refer(hint, word)
-		} else if isSecret != nil {
+		} else if isSecret != nil && i >= first {
 			hidden[i] = v.hideMarked(hint, word, isSecret[offset:offset+len(word)])
 		}
 		offset += len(word) + 1

@@ -120,14 +120,7 @@ func (c *conversion) keepLocal(s *service, kept []string) {
 				"If the image has that directory, it starts with the image's files, owner and mode.", dir)
 		}
 	}
-	mounts, settings := slices.Concat(kept, scratch), []string{s.settingsText()}
-	for _, file := range s.converted.Files {
-		mounts = append(mounts, file.Path)
-	}
-	if s.declared != nil {
-		settings = slices.Concat(settings, s.declared.Command, s.declared.Env)
-	}
-	c.Scratch[s.converted.Name] = append(scratch, spec.UsualScratch(mounts, settings)...)
+	c.Scratch[s.converted.Name] = append(scratch, s.usualScratch(slices.Concat(kept, scratch))...)
 }
 
 // listMountPoints has the spec make each directory that Docker makes for a mount, unless a mount of its own does.

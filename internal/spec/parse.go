@@ -140,6 +140,9 @@ func (s *Spec) read(root value, isNew bool) {
 		s.readSidecars(sidecars, &directories)
 	}
 	s.readShares(&s.Settings, s.State, given)
+	if secrets, ok := given["secrets"]; ok {
+		s.checkPrograms(secrets)
+	}
 	if forward, ok := given["forward"]; ok {
 		atMost(maxForwards, s.readForward)(forward)
 	}

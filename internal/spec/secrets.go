@@ -51,6 +51,18 @@ func (s Spec) ReferredSecrets() (names []string) {
 	return slices.Compact(names)
 }
 
+// checkPrograms refuses a secret in the name of a program. If that is not found, events and releases quote it.
+func (s Spec) checkPrograms(secrets value) {
+	for _, c := range s.Containers() {
+		for _, command := range [][]string{c.Command, c.HealthCheck.Command} {
+			if len(command) > 0 && secretRef.MatchString(command[0]) {
+				secrets.failf("the first word of a command names its program, and may not refer to a secret: %q",
+					command[0])
+			}
+		}
+	}
+}
+
 // CheckSecrets returns an error if the spec refers to a secret that is not among those given.
 func (s Spec) CheckSecrets(given []string) error {
 	missing := slices.DeleteFunc(s.ReferredSecrets(), func(name string) bool { return slices.Contains(given, name) })
@@ -62,9 +74,9 @@ func (s Spec) CheckSecrets(given []string) error {
 }
 
 // WithSecrets returns one of the spec's containers as it runs. A secret that the spec refers to goes only to those
-// places. Any other is a variable in every container.
+// places. Any other is a variable in every container, unless the spec has that variable refer to a secret.
 func (s Spec) WithSecrets(c Sidecar, secrets map[string]string) (Sidecar, error) {
-	referred := s.ReferredSecrets()
+	referred, declared := s.ReferredSecrets(), c.Env
 	c = c.ReplaceTexts(func(text string) string {
 		if len(referred) == 0 {
 			return text
@@ -77,7 +89,8 @@ func (s Spec) WithSecrets(c Sidecar, secrets map[string]string) (Sidecar, error)
 		c.Env = map[string]string{}
 	}
 	for name, value := range secrets {
-		if !slices.Contains(referred, name) {
+		refersToOne := len(referred) > 0 && secretRef.MatchString(declared[name])
+		if !slices.Contains(referred, name) && !refersToOne {
 			c.Env[name] = value
 		}
 	}

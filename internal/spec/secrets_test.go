@@ -28,3 +28,27 @@ func TestASpecRefersToSecretsOnlyIfItNamesTheirFile(t *testing.T) {
 		}
 	}
 }
+
+// An earlier spec may have left a secret behind, with the name of a variable.
+func TestASecretReplacesNoVariableThatRefersToAnother(t *testing.T) {
+	const text = "name: a\nimage: a\nport: 80\nsecrets: a.env\nenv: {PASSWORD: '${secret:NEW}', PLAIN: default}\n"
+	s, secrets := testkit.Must(spec.Parse("", []byte(text))), map[string]string{"NEW": "a", "PASSWORD": "b", "PLAIN": "c"}
+	got := testkit.Must(s.WithSecrets(s.Container(""), secrets)).Env
+	if !maps.Equal(got, map[string]string{"PASSWORD": "a", "PLAIN": "c"}) {
+		t.Errorf("the variables are %q", got)
+	}
+}
+
+// The error for a program that is missing would show the secret.
+func TestAProgramsNameRefersToNoSecret(t *testing.T) {
+	for _, keys := range []string{
+		"command: ['PGPASSWORD=${secret:A}', psql]",
+		"health_check: {command: ['${secret:A}']}",
+		"sidecars: {db: {image: b, command: ['${secret:A}']}}",
+	} {
+		_, err := spec.Parse("", []byte("name: a\nimage: a\nport: 80\nsecrets: a.env\n"+keys))
+		if err == nil || !strings.Contains(err.Error(), "names its program") {
+			t.Errorf("with %s: %v", keys, err)
+		}
+	}
+}

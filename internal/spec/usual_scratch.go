@@ -9,6 +9,18 @@ import (
 // CacheDir is where the Filesystem Hierarchy Standard has programs keep what they can make again.
 const CacheDir = "/var/cache"
 
+// systemCaches are those that a base image comes with, and that no request writes.
+var systemCaches = []string{
+	"adduser", "apk", "apt", "bpf", "debconf", "dictionaries-common", "dnf", "ldconfig", "man", "misc", "private", "yum",
+}
+
+// IsAppsCache reports whether an absolute path in an image lies below [CacheDir], and is not the base system's.
+func IsAppsCache(name string) bool {
+	below, isBelow := strings.CutPrefix(name, CacheDir+"/")
+	owner, _, _ := strings.Cut(below, "/")
+	return isBelow && !slices.Contains(systemCaches, strings.TrimPrefix(owner, ".wh."))
+}
+
 // UsualScratch returns the directories of logs and caches that a draft should list for a container, so that a read
 // which writes there waits for no commit. They are only those that the standard reserves for such files, since an
 // app's own logs/ or /tmp may hold its data.

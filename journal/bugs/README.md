@@ -812,3 +812,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [In mid-upgrade, a reboot of all voters needed even one whose disk was full](a-reboot-in-mid-upgrade-needs-a-full-voter.md)
 - [`init --compose` wrote passwords into the spec](init-wrote-passwords-into-the-spec.md)
 - [Tenants set each other's cookies](tenants-set-each-others-cookies.md)
+- [A failover repeated a seed that nothing awaited](a-failover-repeated-a-slow-seed.md)
+- [`init` made `scratch` of too much](init-made-scratch-of-too-much.md)

@@ -27,6 +27,7 @@ services:
     entrypoint: [/hostile, shell, "append /data/migrate %[2]s-$$PASSWORD"]
     environment: {PASSWORD: sesame}
   seed: {<<: *job, entrypoint: [/hostile, shell, append /data/seed ran], depends_on: [web]}
+  tables: {<<: *job, entrypoint: [/hostile, shell, append /data/tables ran], depends_on: [web]}
   worker: {<<: *job, entrypoint: [/hostile, shell, append /data/worker ran, linger], depends_on: [web]}
 volumes: {data: {}}
 `
@@ -50,8 +51,9 @@ func TestAComposeFilesPasswordsAndJobs(t *testing.T) {
 		t.Helper()
 		c.Eventually("the jobs' runs", func() error {
 			out, err := c.Try("exec", name, "--", "/hostile", "shell",
-				"read /data/migrate", "read /data/seed", "read /data/worker", "env DATABASE_URL", "env PASSWORD")
-			want := migrations + " ran" + strings.Repeat(" ran", starts) + " db://shop:sesame@elsewhere/shop"
+				"read /data/migrate", "read /data/seed", "read /data/tables", "read /data/worker",
+				"env DATABASE_URL", "env PASSWORD")
+			want := migrations + " ran ran" + strings.Repeat(" ran", starts) + " db://shop:sesame@elsewhere/shop"
 			if got := strings.Join(strings.Fields(strings.ReplaceAll(string(out), ">", "")), " "); err == nil && got != want {
 				err = fmt.Errorf("got %q, want %q", got, want)
 			}
@@ -61,8 +63,9 @@ func TestAComposeFilesPasswordsAndJobs(t *testing.T) {
 	first := convert("shop", "v1")
 	c.Run("deploy", first, "--primary", "london")
 	shop := &rig.Service{Cluster: c, Name: "shop"}
-	c.Eventually("the seed's end", func() error {
-		if events := string(c.Run("events", "shop")); !strings.Contains(events, "seed has succeeded") {
+	c.Eventually("the end of the job that nothing awaits", func() error {
+		events := string(c.Run("events", "shop"))
+		if !strings.Contains(events, "tables has succeeded") {
 			return fmt.Errorf("the events are:\n%s", events)
 		}
 		return nil
@@ -90,6 +93,6 @@ func TestAComposeFilesPasswordsAndJobs(t *testing.T) {
 	if _, err := c.Try(importing...); err == nil || !strings.Contains(err.Error(), "--skip-job") {
 		t.Fatalf("an import did not ask about the jobs: %v", err)
 	}
-	c.Run(append(importing, "--skip-job", "seed", "--run-job", "migrate,worker")...)
+	c.Run(append(importing, "--skip-job", "seed,tables", "--run-job", "migrate,worker")...)
 	expectRuns("imported", "v1-sesame v2-sesame v3-sesame", 5)
 }

@@ -24,10 +24,14 @@ type Declared struct {
 	// Entrypoint is the beginning of Command.
 	Entrypoint []string
 	// Env has its variables, as NAME=value.
-	Env []string
+	Env        []string
+	WorkingDir string
 	// HealthCheck begins with CMD, CMD-SHELL or NONE, unless it is empty.
 	HealthCheck []string
 }
+
+// Settings returns the texts that may tell the image's program where to keep its data.
+func (d Declared) Settings() []string { return append(slices.Concat(d.Command, d.Env), d.WorkingDir) }
 
 // Inspect reads the configuration of an image that [Pack] could read. It fetches
 // no layers from a registry.
@@ -39,7 +43,7 @@ func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
 		}
 		config := file.Config
 		declared = Declared{Volumes: slices.Sorted(maps.Keys(config.Volumes)), Command: slices.Concat(config.Entrypoint, config.Cmd), Entrypoint: config.Entrypoint}
-		declared.Env = config.Env
+		declared.Env, declared.WorkingDir = config.Env, config.WorkingDir
 		if config.Healthcheck != nil {
 			declared.HealthCheck = config.Healthcheck.Test
 		}

@@ -7,22 +7,21 @@ import (
 	"io"
 	"path"
 	"runtime"
-	"strings"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
 	"github.com/driftwell/driftwell/internal/disk"
 )
 
-// Lacks reports whether an image on this machine is known to have nothing at an absolute path. It fetches nothing.
-func Lacks(ctx context.Context, ref, name string) (lacks bool) {
+// Lacks reports whether an image on this machine is known to have no absolute path that matches. It fetches nothing.
+func Lacks(ctx context.Context, ref string, matches func(name string) bool) (lacks bool) {
 	if !disk.Exists(ref) {
 		return false
 	}
 	_ = withImage(ctx, ref, runtime.GOARCH, func(img v1.Image) error { // After an error it is not known.
 		all, err := img.Layers()
 		for _, layer := range all {
-			if found, err := layerHas(ctx, layer, name); found || err != nil {
+			if found, err := layerHas(ctx, layer, matches); found || err != nil {
 				return err
 			}
 		}
@@ -32,7 +31,7 @@ func Lacks(ctx context.Context, ref, name string) (lacks bool) {
 	return lacks
 }
 
-func layerHas(ctx context.Context, layer v1.Layer, name string) (bool, error) {
+func layerHas(ctx context.Context, layer v1.Layer, matches func(name string) bool) (bool, error) {
 	content, err := layer.Uncompressed()
 	if err != nil {
 		return false, err
@@ -49,7 +48,7 @@ func layerHas(ctx context.Context, layer v1.Layer, name string) (bool, error) {
 		} else if err != nil {
 			return false, err
 		}
-		if strings.HasPrefix(path.Join("/", entry.Name)+"/", name+"/") {
+		if matches(path.Join("/", entry.Name)) {
 			return true, nil
 		}
 	}
