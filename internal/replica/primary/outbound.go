@@ -8,12 +8,22 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
-// outboundPatience is how long such a call waits for a trial start to succeed or fail. It is below any usual timeout
-// of a client or a resolver.
-const outboundPatience = time.Second
+const (
+	// outboundPatience is how long such a call waits for a trial start to succeed or fail. It is below any usual
+	// timeout of a client or a resolver.
+	outboundPatience = time.Second
+	// A start that writes migrationBytes meanwhile, which a log or a heartbeat does not, makes it wait again. Once some
+	// of its writes have been cut, each wait takes only laterPatience, since it may be fetching many files.
+	migrationBytes = 64 << 10
+	laterPatience  = 200 * time.Millisecond
+)
+
+const callsGaveWay = "and those calls had to wait, so that a failure would change nothing. " +
+	"If it needs their replies sooner, set `calls_at_start: true`"
 
 // HoldOutbound implements [outbound.Gate].
 func (p *Primary) HoldOutbound(app stream.Conn) stream.Conn {
@@ -75,12 +85,41 @@ func (h outboundHold) Wait(ctx context.Context) error {
 	return h.c.confirmAtLast(ctx)
 }
 
-// putsOffTrialCut reports whether a call should wait for outboundPatience before the trial start is cut for it.
-// There is no need if the tenant has agreed to such cuts, or if this one would leave nothing new to the old release.
-func (p *Primary) putsOffTrialCut() bool {
-	if p.cfg.CallsOnTrial || p.trial.hasWaited {
-		return false
+// trialPatience returns how much longer a call should wait before the trial start is cut for it. It need not wait if
+// the tenant has agreed to such cuts, or if this one would leave nothing new to the old release.
+func (p *Primary) trialPatience() (time.Duration, error) {
+	if p.cfg.CallsOnTrial {
+		return 0, nil
 	}
 	changes, err := p.cfg.Mount.ChangesSoFar()
-	return p.cfg.TakesOverAtCall || err != nil || changes != p.trial.changesAtStart
+	hasChanged := p.cfg.TakesOverAtCall || changes != p.trial.changesAtStart
+	if err != nil || !hasChanged {
+		return 0, err
+	}
+	isMigrating, err := p.isMigrating()
+	switch {
+	case err != nil:
+		return 0, err
+	case !p.trial.hasWaited, isMigrating && !p.trial.hasLeftWrites:
+		p.trial.hasWaited = true
+		return outboundPatience, nil
+	case isMigrating:
+		return laterPatience, nil
+	}
+	p.trial.hasLeftWrites, p.trial.seenBytes = true, 0
+	return 0, nil
+}
+
+// isMigrating reports whether a trial start has written much since the last look. Such an app is not waiting for its
+// call, and a cut now would leave half of its work to the old release. But one that never stops must start too.
+func (p *Primary) isMigrating() (bool, error) {
+	before := p.trial.seenBytes
+	err := p.app.withContainer(func(container capture.Freezer) error {
+		return p.cfg.Mount.Cut(p.ctx, container, func() error { // Only a flush shows what is in the kernel's cache.
+			p.trial.seenBytes = p.cfg.Head.UnsealedBytes()
+			return nil
+		})
+	})
+	hasTimeToSpare := p.now() < p.cfg.Spec.Limits.StartTimeout/2
+	return p.trial.seenBytes-before >= migrationBytes && hasTimeToSpare, err
 }

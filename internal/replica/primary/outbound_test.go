@@ -1,11 +1,14 @@
 package primary
 
 import (
+	"context"
 	"net"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -139,4 +142,58 @@ func TestAFailedTrialStartThatHasCalledOutLeavesNoWrite(t *testing.T) {
 		<-r.primary.Done()
 		r.expectCommittedNote("")
 	})
+}
+
+// migrate writes a megabyte a second, until stop is called or the primary ends.
+func (r *rig) migrate() (stop func()) {
+	p := r.primary
+	ctx, stop := context.WithCancel(p.ctx)
+	go func() {
+		for notify.Sleep(ctx, time.Second/10) {
+			_ = systemfile.Leftovers.Store(p.cfg.Head, strings.Repeat("x", 100<<10)) // It fails as the primary ends.
+			r.changes.Add(1)
+		}
+	}()
+	return stop
+}
+
+func TestACallDoesNotCommitHalfOfAMigrationThatFails(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.limits = func(l *spec.Limits) { l.StartTimeout = 5 * time.Minute }
+		r.failTrial()
+		r.note("half migrated")
+		defer r.migrate()()
+		outside := r.callThrough(r.primary.HoldOutbound)
+		outside.say("telemetry")
+		<-r.primary.Done()
+		outside.expect("interrupted")
+		r.expectCommittedNote("")
+		if !strings.Contains(r.primary.Err().Error(), "calls_at_start") {
+			r.t.Errorf("it has ended with: %v", r.primary.Err())
+		}
+	})
+}
+
+func TestACallLeavesATrialStartThatHasStoppedWritingOrNeverDoes(t *testing.T) {
+	for _, stops := range []bool{true, false} {
+		withRig(t, func(r *rig) {
+			r.limits = func(l *spec.Limits) { l.StartTimeout = time.Minute }
+			r.failTrial()
+			r.note("intent")
+			stop := r.migrate()
+			defer stop()
+			outside := r.callThrough(r.primary.HoldOutbound)
+			outside.say("licence")
+			<-time.After(10 * time.Second)
+			r.expectCommittedNote("")
+			if stops {
+				stop()
+				<-time.After(2 * outboundPatience)
+			} else {
+				<-time.After(20*time.Second + outboundPatience)
+			}
+			outside.expect("licence")
+			r.expectCommittedNote("intent")
+		})
+	}
 }

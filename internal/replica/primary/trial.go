@@ -34,9 +34,11 @@ type trial struct {
 	called        sync.Map
 	calledOutside atomic.Bool
 
-	// The rest belongs to the goroutine that takes cuts. hasWaited is set once a call has had its outboundPatience.
-	changesAtStart    uint64
-	hasWaited, wasCut bool
+	// The rest belongs to the goroutine that takes cuts. hasWaited is set once a call has had its outboundPatience,
+	// and hasLeftWrites once one has then had the start cut. seenBytes is what was uncut at the last look.
+	changesAtStart           uint64
+	seenBytes                int64
+	hasWaited, hasLeftWrites bool
 }
 
 // awaitTrial holds back the first cut until the app's first run is healthy.
@@ -64,18 +66,20 @@ func (p *Primary) cutForCalls() (failure, err error) {
 	isOver := func() bool { over, failure = p.app.firstRun(); return over }
 	for err == nil {
 		err = p.app.changed.Until(p.ctx, func() bool { return isOver() || p.trial.call.Load() != nil })
-		switch {
-		case over || err != nil:
+		if over || err != nil {
 			return failure, err
-		case p.putsOffTrialCut():
-			patience, cancel := context.WithTimeout(p.ctx, outboundPatience)
-			_ = p.app.changed.Until(patience, isOver) // The loop looks again.
+		}
+		var patience time.Duration
+		patience, err = p.trialPatience()
+		switch {
+		case err != nil, isOver():
+		case patience > 0:
+			waiting, cancel := context.WithTimeout(p.ctx, patience)
+			_ = p.app.changed.Until(waiting, isOver) // The loop looks again.
 			cancel()
-			p.trial.hasWaited = true
 		case p.cfg.TakesOverAtCall:
 			return nil, nil
 		default:
-			p.trial.wasCut = true
 			err = p.commits.doTasks(p.trial.call.Swap(nil).isUncut)
 		}
 	}
@@ -100,8 +104,12 @@ func (p *Primary) withCalls(err error) error {
 	if !failed {
 		return err
 	}
-	if p.trial.calledOutside.Load() && p.trial.wasCut {
+	switch {
+	case !p.trial.calledOutside.Load():
+	case p.trial.hasLeftWrites || p.cfg.CallsOnTrial:
 		failure = &UnprovenError{fmt.Errorf("%w. It had called the outside, %s", failure.Err, callsStay)}
+	case p.trial.hasWaited:
+		failure = &UnprovenError{fmt.Errorf("%w. It had called the outside, %s", failure.Err, callsGaveWay)}
 	}
 	if len(hosts) == 0 {
 		return failure
