@@ -127,6 +127,39 @@ func TestASaveOutlivesAStartThatIsCutShort(t *testing.T) {
 	}
 }
 
+// savesLostBy has that many starts in a row run out of time, each after it has consumed a save.
+func savesLostBy(t *testing.T, hungStarts int32) int32 {
+	c := newPolled(t, "stop_grace: 5s\nreaders: none\n")
+	c.spec.Env = map[string]string{startEnv: "20s", consumeEnv: "y"}
+	c.deploy("slow")
+	c.backup.platform.hungStarts.Store(hungStarts)
+	c.moveToBackup()
+	testkit.Polling{Every: time.Second, For: 10 * time.Minute}.Await(t, "a start to end", func() bool {
+		code, _ := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"after"}`)
+		return code == http.StatusCreated
+	})
+	return c.backup.platform.lostSaves.Load()
+}
+
+func TestASaveOutlivesAStartThatIsKilledForItsTime(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		if savesLostBy(t, 1) > 0 {
+			t.Error("a start found no save")
+		}
+	})
+}
+
+func TestASaveOutlivesManyStartsThatAreKilledForTheirTime(t *testing.T) {
+	if testkit.KnownBug(t, "a start found no save") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		if savesLostBy(t, 3) > 0 {
+			t.Error("a start found no save")
+		}
+	})
+}
+
 func TestSleepLetsAnAppWithAGraceFinishStarting(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := &polled{cluster: newCluster(t, 1, 3), spec: testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"stop_grace: 5s\nreaders: none\n")))}

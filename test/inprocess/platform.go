@@ -68,6 +68,8 @@ var errKilled = errors.New("the app was killed")
 // platform runs the booking app as goroutines that write straight to a volume. It
 // implements [sandbox.Platform], and [sandbox.Images] for images that are all empty.
 type platform struct {
+	// hungStarts is how many of the next primaries' slow starts run out of time, if it is positive.
+	hungStarts  atomic.Int32
 	mu          sync.Mutex
 	mountsFail  bool
 	lastPrimary *process
@@ -139,6 +141,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
 	started.numbersDumps = launcher.Spec.Env[numberDumpsEnv] != ""
 	started.consumes, started.lostSaves = launcher.Spec.Env[consumeEnv] != "", &p.lostSaves
+	started.hangs = launcher.Primary && p.hungStarts.Add(-1) >= 0
 	if launcher.Primary && launcher.Spec.Env[callEnv] != "" {
 		started.findGate = launcher.FindGate
 	}
@@ -224,6 +227,8 @@ type process struct {
 	graces *atomic.Int32
 	// usesGrace is set if its spec asks for a stop_grace. Otherwise it exits as soon as it is told to.
 	usesGrace bool
+	// hangs has a slow start run out of time.
+	hangs bool
 	// findGate is set if it calls the outside in the middle of a slow start.
 	findGate outbound.GateFinder
 	// It is loading for startTime.
@@ -330,6 +335,10 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 			p.lostSaves.Add(1)
 		}
 		p.callOut()
+		if p.hangs {
+			notify.Sleep(p.alive, p.startTime)
+			return app.ErrNeverHealthy
+		}
 		if !notify.Sleep(p.alive, p.startTime) {
 			p.interrupt()
 		}

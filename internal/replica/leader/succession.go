@@ -58,7 +58,7 @@ func (l *Leader) startOf(r release.Release) (_ capture.Stats, known bool) {
 
 // markLeftovers must precede each primary's start.
 func (l *Leader) markLeftovers(head *volume.View) {
-	mayLeaveSome := l.onTrial != nil && l.onTrial.mayBeCut() && !l.onTrial.Release.HasAppOf(l.cfg.Store.Releases().Current)
+	mayLeaveSome := l.onTrial != nil && l.onTrial.MayBeCut() && !l.onTrial.Release.HasAppOf(l.cfg.Store.Releases().Current)
 	if err := statecheck.LoadLeftovers(head).Mark(head, mayLeaveSome); err != nil {
 		l.cfg.Sandbox.Logger.Warn("the files of a failed release cannot be told from the data", "error", err)
 	}

@@ -88,7 +88,10 @@ func (h outboundHold) Wait(ctx context.Context) error {
 // trialPatience returns how much longer a call should wait before the trial start is cut for it. It need not wait if
 // the tenant has agreed to such cuts, or if this one would leave nothing new to the old release.
 func (p *Primary) trialPatience() (time.Duration, error) {
-	if p.cfg.CallsOnTrial {
+	if !p.app.hasLiveContainer() { // The start has failed, and that is about to show.
+		return laterPatience, nil
+	}
+	if p.cfg.CallsOnTrial && !p.cfg.TakesOverAtCall {
 		return 0, nil
 	}
 	changes, err := p.cfg.Mount.ChangesSoFar()

@@ -197,3 +197,18 @@ func TestACallLeavesATrialStartThatHasStoppedWritingOrNeverDoes(t *testing.T) {
 		})
 	}
 }
+
+func TestATrialStartThatHasDiedIsNotCutForItsLastCall(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.failTrial()
+		r.note("half migrated")
+		r.callThrough(r.primary.HoldOutbound).say("crash report")
+		<-time.After(outboundPatience / 2)
+		r.primary.app.mu.Lock()
+		dying := r.primary.app.starting
+		r.primary.app.mu.Unlock()
+		testkit.Check(r.t, dying.Close()) // The rig's supervisor hears of that only in a minute.
+		<-r.primary.Done()
+		r.expectCommittedNote("")
+	})
+}

@@ -76,6 +76,8 @@ type rig struct {
 	diskBytes int64
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
+	// startFailure is how each start then ends, and hungStart is [Config.HungStart].
+	startFailure, hungStart error
 	// activity tells the primary of a write for no request. crowded leaves the members no room for a large cut.
 	activity chan struct{}
 	crowded  atomic.Bool
@@ -152,7 +154,7 @@ func (r *rig) failOver() {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	s, startTime := spec.Default(), r.startTime
+	s, startTime, startFailure := spec.Default(), r.startTime, r.startFailure
 	s.Name, s.Hosts, s.Readers = "shop", r.hosts, cmp.Or(r.readers, spec.ReadersNone)
 	s.Health, s.Sidecars = r.health, make([]spec.Sidecar, r.sidecars)
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
@@ -171,13 +173,14 @@ func (r *rig) failOver() {
 		Last:    entry.Moment{Quiet: !r.unquiet, Locks: r.lastLocks},
 		Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		CallsOnTrial: r.callsOnTrial, TakesOverAtCall: r.takesOverAtCall,
-		Gate: r.gate,
+		Gate: r.gate, HungStart: r.hungStart,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{
 				view: head, inApp: &r.inApp, overQuota: &r.overQuota, appEnds: r.appEnds, finishSlow: r.finishSlow, startTime: startTime,
 				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}), lockedForHealth: &r.lockedForHealth,
 				cachedChanges: &r.cachedChanges, unsavable: &r.unsavable, sidecars: len(s.Sidecars),
+				startFailure: startFailure,
 			}, nil
 		},
 		RoomForWrite: func(*exchange.Request) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
@@ -299,8 +302,9 @@ func (r *rig) Begin(*volume.Cut) func(emit func([]byte, bool) error) error {
 // counter is an app whose state is the number of files that its writes have made.
 // Each is a link to the key of its write.
 type counter struct {
-	sidecars int
-	syncs    atomic.Pointer[syncGate]
+	startFailure error
+	sidecars     int
+	syncs        atomic.Pointer[syncGate]
 
 	healthLocks     atomic.Bool
 	lockedForHealth *atomic.Bool
@@ -475,7 +479,7 @@ func (c *counter) WaitHealthy(ctx context.Context) error {
 	if c.unhealthy.Load() {
 		return errors.New("unhealthy")
 	}
-	return nil
+	return c.startFailure
 }
 
 func (c *counter) Exits() (uint64, bool) { return c.exits.Load(), true }

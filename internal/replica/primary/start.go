@@ -49,6 +49,26 @@ func (c *committer) noteWrites() {
 	}()
 }
 
+// HungStartError ends a Primary that has killed a start for its time, so that nothing of that start commits.
+type HungStartError struct{ Err error }
+
+func (e *HungStartError) Error() string { return e.Err.Error() + "; what that start wrote is undone" }
+
+// undoIfHung keeps a save that such a start may have consumed, since one server would not have killed it. Only the
+// first failure in a row is undone: a long recovery may need what each of its starts has done.
+func (p *Primary) undoIfHung(failure error) {
+	_, _, before := p.app.health()
+	hasServed := p.proven.Load() && (!p.cfg.NewCode || p.app.recovered.Load() != nil)
+	if !errors.Is(failure, app.ErrNeverHealthy) || before != nil || !hasServed {
+		return
+	}
+	if p.commits.is(p.commits.pipeline.CanDropStart) {
+		undone := &HungStartError{failure}
+		p.cfg.Report("app-failed", undone.Error())
+		p.fail(undone)
+	}
+}
+
 // IsStarting reports whether an app with a stop_grace is starting. It may have consumed what it saved as it
 // last stopped, and be unable to save that again until it is healthy.
 // One whose last start hung may never be, and does not count. Nor does the pause after a failure.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -124,4 +125,27 @@ func TestALargeStartIsCutOnlyIfSomeMemberMayLackRoomForIt(t *testing.T) {
 			r.expectCommittedNote(want)
 		})
 	}
+}
+
+// A long recovery may go on from where each of its starts was killed.
+func TestOnlyTheFirstStartInARowThatHangsIsUndone(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startFailure = app.ErrNeverHealthy
+		r.consumeSave()
+		<-r.primary.Done()
+		r.expectCommittedNote("saved")
+		undone, ok := errors.AsType[*HungStartError](r.primary.Err())
+		if !ok {
+			r.t.Fatalf("it has ended with: %v", r.primary.Err())
+		}
+
+		r.hungStart = undone.Err
+		r.failOver()
+		if r.primary.Stats().AppError == nil {
+			r.t.Error("the failure is forgotten")
+		}
+		r.note("half recovered")
+		<-time.After(longStart + time.Second)
+		r.expectCommittedNote("half recovered")
+	})
 }

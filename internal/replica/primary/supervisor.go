@@ -108,6 +108,8 @@ type supervisor struct {
 	report func(kind, message string)
 	// fail ends the Primary.
 	fail func(error)
+	// undoIfHung is told how each run has ended, before what a failed start wrote may be cut.
+	undoIfHung func(error)
 	// lendRoom is [capture.Mount.Starting].
 	lendRoom func() (done func())
 	// started is called as each run becomes healthy, once cuts can know that.
@@ -172,7 +174,10 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 		return nil
 	}
 	s.commits.beginStart()
-	defer s.commits.endStart()
+	defer func() {
+		s.undoIfHung(err)
+		s.commits.endStart()
+	}()
 	endLoan := sync.OnceFunc(s.lendRoom())
 	defer endLoan()
 	if last := s.recovered.Load(); last != nil { // Sleep may have been called off.
@@ -308,6 +313,12 @@ func (s *supervisor) withContainer(f func(capture.Freezer) error) error {
 		return f(nobody{})
 	}
 	return f(s.container)
+}
+
+func (s *supervisor) hasLiveContainer() bool {
+	s.launching.Lock()
+	defer s.launching.Unlock()
+	return s.container != nil && !notify.Closed(s.container.Done())
 }
 
 // nobody is the freezer of a mount that no container is using.
