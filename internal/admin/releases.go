@@ -131,7 +131,7 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 		return Deployed{}, err
 	}
 	code.Spec.NamesAtEth0 = target.Spec.NamesAtEth0 // No spec's text can ask for the names that the target had.
-	reason := fmt.Sprintf("rollback to %d", target.Number)
+	reason := fmt.Sprint(release.ReasonRollback, target.Number)
 	deployed, err := s.roll(r.Context(), service, request.Rollout, release.Request{Reason: reason, Code: code}, progress)
 	// A default may have changed since the target ran. A repeat of a rollback that has succeeded is no such case.
 	isOtherCode := request.To == 0 || !target.Equal(history.Current().Code) && history.SinceChange()[0].Reason != reason

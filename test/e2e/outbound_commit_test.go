@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -109,7 +110,20 @@ func TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall(t *testing.T)
 	}
 
 	wider := failing.With(rig.Spec{"state": []string{"/data", "/more"}})
-	expectFailure(c, deployArgs(c, wider, "--skip-rehearsal"), "has taken over")
-	c.Run("rollback", s.Name, "--force")
-	s.Expect("200", "london-1", "GET /", "")
+	expectFailure(c, deployArgs(c, wider, "--skip-rehearsal"), "goes on serving", "had called the outside")
+	notes, _ := strconv.Atoi(s.Expect("200", "london-1", "GET /", "").Body)
+	if charges := heard.of("/charge"); charges < 2 || notes < charges {
+		t.Errorf("the old code finds %d notes of %d charges", notes, charges)
+	}
+}
+
+func TestAFreshRestartThatCallsOutAndFailsDoesNotPassForUndone(t *testing.T) {
+	if !runApart(t) {
+		return
+	}
+	serveOutside(t)
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	s := c.Deploy(callerSpec().WithEnv("NOTES", "/notes").WithEnv("AT_START", tell(failsSecond)), "--primary", "london")
+	s.Expect("200", "london-1", "POST /", "add")
+	expectFailure(c, []string{"restart", s.Name, "--fresh"}, "the old layer stays set aside")
 }

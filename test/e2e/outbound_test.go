@@ -100,8 +100,14 @@ func serveOutside(t *testing.T) (certificatePEM []byte) {
 // heard has the path of each request to the outside, and each name that was looked up there.
 var heard hearings
 
+// failsSecond is a path whose second request gets no response.
+const failsSecond = "/flaky"
+
 var greeter = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 	heard.add(r.URL.Path)
+	if r.URL.Path == failsSecond && heard.of(failsSecond) == 2 {
+		panic(http.ErrAbortHandler)
+	}
 	fmt.Fprint(w, "welcome")
 })
 

@@ -90,14 +90,16 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 		}
 		r, known := now.History.Find(accepted.Number)
 		stall.Patience = PatienceFor(now.History.Current().Spec) + r.Spec.Limits.StartTimeout
+		back, _ := now.History.WayBackFrom(r)
+		isGoingBack := back.State == release.Pending
 		switch {
 		case !known || asked != recordedIn && r.Request != request.ID: // A recovery may have kept it. Otherwise the number is another release's.
 			return Deployed{}, fmt.Errorf("%s no longer knows of this deploy, as happens if it is deleted or recovered meanwhile; `driftwell releases %[1]s` shows what it runs", name)
 		case r.State == release.Failed:
 			return Deployed{}, now.failure(r)
-		case r.Failure != "" && !accepted.Unchanged:
-			return Deployed{}, failureAfterTakeover(name, r)
-		case r.State != release.Pending && !now.mayBeStarting(r):
+		case r.Failure != "" && !accepted.Unchanged && !isGoingBack:
+			return Deployed{}, failureAfterTakeover(name, r, back)
+		case r.State != release.Pending && !isGoingBack && !now.mayBeStarting(r):
 			return Deployed{r.Number, now.History, accepted.Unchanged, now.warningsOf(r, accepted)}, nil
 		case !stall.Advances(Progress{Phase: now.Phase, Done: int64(r.Attempts)}) && stall.Over():
 			return Deployed{}, fmt.Errorf("release %d has made no progress for %v; it is recorded and goes on, so see `driftwell status %s`, and `driftwell releases %[3]s` for how it ends",
@@ -114,12 +116,21 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 // mayBeStarting reports whether a release may have become current by calling out, and have yet to become healthy.
 func (h HistoryReply) mayBeStarting(r release.Release) bool {
 	isNewest := h.History[len(h.History)-1].Number == r.Number
-	return r.Spec.Outbound && isNewest && h.Phase != ""
+	makesCalls := r.Spec.Outbound || len(r.Spec.Uses) > 0
+	return makesCalls && isNewest && h.Phase != ""
 }
 
-func failureAfterTakeover(name string, r release.Release) error {
-	err := fmt.Errorf("release %d does not start: %s. It had added a state directory and called out, so it has taken "+
-		"over all the same; deploy a correction, or use `driftwell rollback %s`", r.Number, r.Failure, name)
+func failureAfterTakeover(name string, r, back release.Release) error {
+	outcome := "It had rearranged the files and made a call, so it has taken over all the same; " +
+		"deploy a correction, or use `driftwell rollback " + name + " --force`"
+	switch {
+	case back.State == release.Current:
+		outcome = fmt.Sprintf("It had called the outside, so what it had written stays. "+
+			"The earlier code goes on serving, as release %d", back.Number)
+	case r.Layers.Fresh:
+		outcome = "It had made a call, so the old layer stays set aside, where `driftwell export` finds it"
+	}
+	err := fmt.Errorf("release %d does not start: %s. %s", r.Number, r.Failure, outcome)
 	return &AppError{Err: err, Output: r.Output}
 }
 

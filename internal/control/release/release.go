@@ -278,7 +278,10 @@ func (b History) RollbackTarget(number id.Release) (Release, error) {
 // RollbackFrom returns the last release that served before the one of that number, and ran other code.
 func (b History) RollbackFrom(number id.Release) (Release, error) {
 	from, known := b.Find(number)
-	differs := func(r Release) bool { return r.Number < number && r.State == Superseded && !r.deploysAs(from.Code) }
+	differs := func(r Release) bool {
+		hasServed := r.State == Superseded && r.Failure == ""
+		return r.Number < number && hasServed && !r.deploysAs(from.Code)
+	}
 	if r, ok := b.last(differs); ok && known {
 		return b.RollbackTarget(r.Number)
 	}
@@ -446,15 +449,6 @@ func (b History) Fail(number id.Release, why string, output []string) History {
 	return b.changePending(number, func(_ History, r *Release) {
 		r.State, r.Secrets, r.Failure, r.Output = Failed, nil, why, output
 	}).forgetOld(Failed)
-}
-
-// FailAfterTakeover notes that the first start of the current release has failed, though it stays current.
-func (b History) FailAfterTakeover(number id.Release, why string, output []string) History {
-	b = slices.Clone(b)
-	if r := &b[len(b)-1]; r.Number == number && r.State == Current {
-		r.Failure, r.Output = why, output
-	}
-	return b
 }
 
 // Abandon fails any pending release, in a history that a restore or a recovery has cut short. An instance is asked for

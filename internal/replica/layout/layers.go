@@ -79,10 +79,15 @@ type Change struct {
 	SetAsideAs string
 	// ErasesOld erases every layer that no container of the next release has.
 	ErasesOld bool
+	// OnCarry, if set, is called when files are about to move from an old layer into a state directory.
+	OnCarry func()
 }
 
+// Displaces reports whether the old release could not go on with a volume to which the change has been applied.
+func (c Change) Displaces() bool { return Grows(c.Old, c.Next) || c.SetAsideAs != "" }
+
 // Rearranges reports whether [Change.Apply] has anything to do.
-func (c Change) Rearranges() bool { return Grows(c.Old, c.Next) || c.SetAsideAs != "" || c.ErasesOld }
+func (c Change) Rearranges() bool { return c.Displaces() || c.ErasesOld }
 
 // Apply is [Grow], and also moves into each new state directory what the container's layer has at that path.
 func (c Change) Apply(ctx context.Context, view *volume.View) error {
@@ -140,6 +145,9 @@ func (c Change) carry(t tree, dir spec.Directory, isNew bool) error {
 	to, err := layers.Find(t.view, dir.InVolume)
 	if err != nil {
 		return err
+	}
+	if first, _ := t.view.ReadDir(from.Inode, "", 1); len(first) > 0 && c.OnCarry != nil { // merge meets any fault
+		c.OnCarry()
 	}
 	return t.merge(from, to.Inode, isNew)
 }

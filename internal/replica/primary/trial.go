@@ -144,15 +144,18 @@ func (p *Primary) AwaitCommits(ctx context.Context) error {
 
 // AwaitFirstRun returns once the app has been healthy or has failed, if it is meant to run.
 func (p *Primary) AwaitFirstRun(ctx context.Context) {
-	_ = p.FirstRunFailure(ctx) // The caller looks at the outcome in its own way.
+	_ = p.FirstStartFailure(ctx) // The caller looks at the outcome in its own way.
 }
 
-// FirstRunFailure is [Primary.AwaitFirstRun], and returns how the app has failed, if it has.
-func (p *Primary) FirstRunFailure(ctx context.Context) (failure error) {
+// FirstStartFailure is [Primary.AwaitFirstRun], and returns how the app has failed, if it has never been healthy.
+func (p *Primary) FirstStartFailure(ctx context.Context) (failure error) {
 	ctx, stop := notify.Either(ctx, p.ctx)
 	defer stop()
 	if !p.cfg.Spec.Stopped {
 		failure, _ = p.app.waitFirstRun(ctx) // An interruption is not the app's failure.
+	}
+	if p.app.recovered.Load() != nil {
+		return nil
 	}
 	return failure
 }

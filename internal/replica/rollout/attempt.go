@@ -176,8 +176,7 @@ func (r *Rollout) warmUp(pending release.Release, change layout.Change) (early b
 // the current release must be able to go on with that. It cannot if the layout has changed.
 func (r *Rollout) mayCall(pending release.Release) bool {
 	current := r.history().Current()
-	agreed := pending.Spec.CallsAtStart || pending.HasAppOf(current)
-	return agreed && !layout.Grows(current.Spec, pending.Spec)
+	return pending.MayCallAtStart(current) && !layout.Grows(current.Spec, pending.Spec)
 }
 
 // switchTo returns nil once a release's first cut has committed.
@@ -186,8 +185,10 @@ func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succes
 	running, ended := context.WithCancelCause(r.ctx)
 	defer ended(nil)
 	trial := &leader.Trial{Release: pending, Calls: r.mayCall(pending), Output: output.From(sandbox.Primary), Ended: ended}
-	trial.TakesOverAtCall = pending.Spec.Outbound && layout.Grows(r.history().Current().Spec, pending.Spec)
 	trial.Change, trial.Vet = check.change, check.vet
+	trial.TakesOverAtCall = trial.Change.Displaces() && trial.MayBeCut()
+	early := &earlyTakeover{old: r.history().Current(), next: pending, output: &output}
+	trial.Change.OnCarry = func() { early.hasCarried.Store(true) }
 	trial.Judge = func(atStart capture.Stats) error {
 		succession := succession
 		atStart = r.cfg.Leader.WithoutLeftovers(atStart)
@@ -215,23 +216,7 @@ func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succes
 		return &operator.AppError{Err: failure.Err, Output: output.Tail(sandbox.ErrorLines)}
 	}
 	if err == nil && trial.TakesOverAtCall {
-		return r.awaitStartAfterTakeover(pending, &output)
+		return r.awaitStartAfter(early)
 	}
 	return err
-}
-
-// awaitStartAfterTakeover records the failure of a release that became current before it was healthy, for its deploy to
-// report.
-func (r *Rollout) awaitStartAfterTakeover(current release.Release, output *app.Output) error {
-	p := r.cfg.Leader.Primary()
-	if p == nil {
-		return nil
-	}
-	failure := p.FirstRunFailure(r.ctx)
-	if failure == nil {
-		return nil
-	}
-	return r.edit(func(h release.History) (release.History, error) {
-		return h.FailAfterTakeover(current.Number, failure.Error(), output.Tail(sandbox.ErrorLines)), nil
-	})
 }

@@ -1,0 +1,52 @@
+package release
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// ReasonRollback begins the reason of a rollback, and is followed by its target's number.
+const ReasonRollback = "rollback to "
+
+// MayCallAtStart reports whether the tenant lets a release call its `uses` before it has taken over from current.
+// A rollback's spec cannot be edited, and a first deploy's needs no calls_at_start, so the current one's counts too.
+func (r Release) MayCallAtStart(current Release) bool {
+	inheritsKey := strings.HasPrefix(r.Reason, ReasonRollback) && current.Spec.CallsAtStart
+	return r.Spec.CallsAtStart || inheritsKey || r.HasAppOf(current)
+}
+
+// FailAfterTakeover notes that the first start of the current release has failed, though it stays current.
+func (b History) FailAfterTakeover(number id.Release, why string, output []string) History {
+	b = slices.Clone(b)
+	if r := &b[len(b)-1]; r.Number == number && r.State == Current {
+		r.Failure, r.Output = why, output
+	}
+	return b
+}
+
+// GoBack begins a release with the code and secrets of old, if the one that has failed is current and the newest.
+// It is forced, since it gives up the directories that the failed one has added.
+func (b History) GoBack(failed id.Release, old Release, now time.Time) History {
+	current := b[len(b)-1]
+	if current.Number != failed || current.State != Current {
+		return b
+	}
+	isOld := func(name string) bool { return old.Secrets[name] != nil }
+	request := Request{
+		ID: current.backID(), Reason: fmt.Sprint(ReasonRollback, old.Number), Code: &old.Code,
+		Set: old.Secrets, Unset: slices.DeleteFunc(current.SecretNames(), isOld), Unrehearsed: true, Forced: true,
+	}
+	begun, _, _ := b.Begin(request, now) // A refusal changes nothing.
+	return begun
+}
+
+// WayBackFrom returns the release that [History.GoBack] has begun after a failed one.
+func (b History) WayBackFrom(failed Release) (Release, bool) {
+	return b.last(func(r Release) bool { return r.Request == failed.backID() })
+}
+
+func (r Release) backID() string { return r.Request + "/back" }
