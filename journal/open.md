@@ -13,6 +13,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ### Starts
 
 - **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left).
+- **So can the second start in a row that is killed for its time:** `TestASaveOutlivesManyStartsThatAreKilledForTheirTime`. [A long recovery needs that commit](uncut-starts.md#a-start-that-runs-out-of-time).
 - **A failed release leaves its writes to the old one if it has called the outside:** `TestAFailedTrialStartThatHasCalledOutLeavesNoWrite`. [Each other choice](outbound-calls.md#starts) repeats a call, or keeps an app from starting.
 
 ### Former members

@@ -34,9 +34,25 @@ These narrow what is given up:
 - The rehearsal has no network, so a release that is simply broken fails there and changes nothing.
 - The first call after a write waits a second. A start that succeeds or fails within it is never cut.
 - A connection's end always waits that second. We had missed this: the first version committed a release's last write, because its exit closed a connection.
-- A release that adds a state directory becomes current with that cut, since the old one may not run on the new layout. If it then fails, `deploy` says so, and the service is down until it is corrected.
+- A start that goes on writing, at 64 KiB a second or more, keeps its calls waiting for up to half of `start_timeout`. It is at work, and so does not need the reply yet. At first we cut after one second
+  whatever the app did, so telemetry in the background committed half of a migration. Once some writes have been cut, each further wait is 0.2 s. Nor is a start cut once its container has died.
+- A release that adds a state directory becomes current with that cut, since the old one may not run on the new layout. If it then fails, a rollback begins in the same commit that records the failure, and `deploy` waits for it.
+  There is none if the old code would miss files that have moved out of its layer, for instances, or if the primary is lost just then. `restart --fresh` [takes over likewise](bugs/a-failed-fresh-restart-passed-for-undone.md).
+
+We looked again for a design in which a failed release leaves nothing, as on 0.4.0. None of these was built:
+
+| Idea | Why not |
+|---|---|
+| Commit only that the trial began, let its calls leave, and never retry it | No request has run in a trial, but the app's own queue has. It marks a mail as sent, sends it and fails, and the old release sends it again. |
+| Cut for each call, and commit the undoing of those cuts after a failure | The same repeat, by a longer way. |
+| Try first with calls held, and again with cuts if that fails | Nothing tells a broken release from one that lacked a reply. So a broken one would have its second try, and leave its writes. |
+| Hold calls for as long as the app uses the processor | A runtime that loads its code while it fetches its keys would time out, and never start. |
+| Hold all calls of a release that has passed its rehearsal | Such a release seldom fails, and one that fetches what it can as it starts would lack that after every deploy. |
+
+The promise of at most one call decides it. A repeated charge cannot be taken back, and nobody is told of it. A migration that was left is named by `deploy`, and `restore --at` undoes it if the tenant so chooses.
 
 `--force` used to imply `calls_at_start`. It no longer does, since whoever forces past one check has not agreed to that.
+That left no way to roll back to a first release, which needs no such key. So a rollback now goes by the current release's key too.
 
 ## What it costs
 
@@ -52,3 +68,11 @@ At 20 ms there were three alternating runs of each program, and at 2 ms one.
 
 So each flight of bytes costs one round trip to a quorum. By counting, HTTPS to a new host has three or four: DNS, the opening with the hello, and the request. We did not measure the effect on other requests.
 A call's cut lists every running write, so more of them are in doubt after a failover. A new release that writes and then waits for a reply starts a second later. Bytes that are held when the app crashes are dropped.
+
+A start that needs a reply while it writes heavily gets that later: one that fetched 30 files of 200 kB was deployed in 8.9 s, in one run, of which about 6 s were these waits.
+
+## What a second look did not break
+
+With sites 200 ms apart, an app, a sidecar, a command and a scheduled job each called a receiver in a loop. None of their calls arrived while no site had a quorum. A TLS exchange took 0.41 s, and a half close got its reply.
+UDP, ICMP and UDP from an IPv6 socket reached nothing. An `at_deploy` job that wrote and then called over TLS was deployed, and did not run again after a failover.
+Early starts, `hold: sync` and calls during a drain were only read.

@@ -19,15 +19,28 @@ Here anything that waits still gets its cut, so I2 and I3 are as they were. Thes
 | A sync, with `hold: sync` | It asks for no cut. No port is open yet, and one commit pays for all as the app becomes healthy. |
 | A deploy, `stop` or `restart` | Its record waits for the start to end, unless the one before it hung. Otherwise that record's cut would commit the start. |
 | A long recovery | The blocks are on disk, and not in memory. From 64 MiB on, each time that they double, the members are asked for room for twice as many. If one lacks it, the start is cut as it goes. |
-| The app's own exit, or `limits.start_timeout` | What it wrote commits, and the next run starts on that, as on one server. To undo it would also undo a long recovery's progress, perhaps for ever. |
+| The app's own exit | What it wrote commits, and the next run starts on that, as on one server. |
+| `limits.start_timeout` | The first such start in a row [is undone](#a-start-that-runs-out-of-time). |
 
 An [earlier attempt](bugs/a-starting-app-got-no-grace.md) gave up at 384 KiB, and so cured only small starts. Its fear that a crash would repeat a start's outside effects is gone, now that each call commits.
+
+## A start that runs out of time
+
+At first a kill at `start_timeout` committed too. But one server would not have killed that start, so a stalled machine cost an app its save. Now the primary ends, which undoes the start, and the next one inherits its failure.
+So `status`, the count of failures and a deploy of a correction see what they saw before.
+
+To undo every such start would make a recovery that needs several of them loop for ever. Nothing tells its writes from the removal of a save: it may write its progress early, and then compute. So only the first in a row is undone.
+That costs such a recovery one more timeout, and any other app 0.2 s before its next start. `TestASaveOutlivesManyStartsThatAreKilledForTheirTime` shows what is left.
+
+A job's outcome can also cut a start. By reading, it is recorded as the container dies, before the next has written. Deploy jobs finish only in a trial or a first deploy. We changed neither.
 
 ## What it costs
 
 What a start writes is now sent after it, and not beside it, so the first response after a large recovery comes later.
 We killed the primary of an app that writes 256 MiB of random bytes as it starts, pausing 10 ms after each, with three sites 20 ms apart on one busy machine (load average over 100 on 32 cores). In three alternating runs,
 the next write succeeded after 4.2 to 4.5 s before this change, and after 6.8 to 6.9 s with it. With a start that writes nothing, one run each took 0.2 and 0.3 s. An app with `stop_grace: 0s` saves nothing, so its starts are cut as before.
+
+Quaystall's failover is no slower. With sites 20 ms apart on a busy machine, eight kills of its primary took 0.36 to 0.64 s until the next write on 0.4.0, and 0.34 to 0.60 s now.
 
 A failover in mid-start repeats the whole recovery. A deploy that meets a start is recorded only after it, and so its rehearsal no longer overlaps that start.
 

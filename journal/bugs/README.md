@@ -814,3 +814,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Tenants set each other's cookies](tenants-set-each-others-cookies.md)
 - [A failover repeated a seed that nothing awaited](a-failover-repeated-a-slow-seed.md)
 - [`init` made `scratch` of too much](init-made-scratch-of-too-much.md)
+- [A failed `restart --fresh` passed for undone](a-failed-fresh-restart-passed-for-undone.md)
