@@ -38,6 +38,7 @@ changes, the work directory included. It has the layer as a lower directory, and
 if there are none.
 
 Logs, caches and temporary files are excused only if the spec has a `state`. Without one, `/tmp` may hold all of the data.
+Those excuses were [too wide at first](bugs/litter-hid-data.md), and an app that logs outside `scratch` does lose its live readers.
 
 ## Wrong guesses
 
@@ -68,5 +69,5 @@ All sixteen used the container that waited. The two slow runs were not traced. A
 
 ## What it misses
 
-- Data under a litter's name, as in `/tmp`, stays behind at a new image with no refusal. The old layer keeps it.
+- Beside a `state`, data under a litter's name, as in `/tmp`, stays behind at a new image with no refusal, unless it looks like a store's. The old layer keeps it.
 - A live reader's stores through `mmap` go unnoticed in a file of its layer that it rewrote at its start with the primary's bytes.

@@ -70,11 +70,10 @@ func (t *trial) concludeLayers(now *volume.View, atStart layerFiles) error {
 }
 
 // noteLitter suggests `scratch` for the logs and caches that a process has written since a listing, in order to read.
-// A reader may write those, so no question fails for them.
 func (t *trial) noteLitter(next *successor, before layerFiles) error {
 	files, err := listLayers(next.view)
 	for _, file := range files.changedSince(before) {
-		isLitter := layout.LitterOf(t.cfg.Spec).ReaderMayChange(file.Path)
+		isLitter := layout.LitterOf(t.cfg.Spec).Includes(file.Path)
 		if isLitter && !layers.IsBytecode(file.Path) { // Code is compiled only once.
 			t.note(fmt.Sprintf("The sample reads wrote %s, and such a read waits for a commit. %s",
 				file, suggestScratch(file.Container, path.Dir(file.Path))))

@@ -25,7 +25,9 @@ func TestFilesOutsideTheStateAreJudgedAsANodeKeepsThem(t *testing.T) {
 		"an upload with no layer": {flaw: "side-file", state: "/data", scratch: "/", want: findings{
 			inside: "failed: /uploads", live: "failed",
 		}},
-		"a log":            {flaw: "logs-reads-outside", state: "/data", note: suggestion},
+		"a log": {
+			flaw: "logs-reads-outside", state: "/data", want: findings{live: "warning: no faster"}, note: suggestion,
+		},
 		"a log in scratch": {flaw: "logs-reads-outside", state: "/data", scratch: "/var/log"},
 	} {
 		t.Run(name, func(t *testing.T) {

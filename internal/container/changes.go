@@ -21,10 +21,17 @@ type Change struct {
 	// Sidecar is empty for the app.
 	Sidecar, Path string
 
+	isDir        bool
 	inode        uint64
 	size         int64
 	changedNanos int64
 }
+
+// IsEmpty reports whether the change has no bytes.
+func (c Change) IsEmpty() bool { return c.size == 0 }
+
+// IsEmptyDir reports whether the change is a directory.
+func (c Change) IsEmptyDir() bool { return c.isDir }
 
 // Changes lists them for the app and its sidecars, apart from the files and directories that skip names.
 // If there are too many, the last has the path [Unlisted].
@@ -96,7 +103,7 @@ func (l *changeList) addDir(root *os.Root, name string) error {
 	names, err := dir.Readdirnames(l.entriesLeft)
 	_ = dir.Close() // it was only read
 	if errors.Is(err, io.EOF) && name != "/" {
-		l.found = append(l.found, Change{Sidecar: l.sidecar, Path: name})
+		l.found = append(l.found, Change{Sidecar: l.sidecar, Path: name, isDir: true})
 	}
 	if l.entriesLeft -= len(names); l.entriesLeft == 0 {
 		l.found = append(l.found, Change{Sidecar: l.sidecar, Path: Unlisted})

@@ -815,3 +815,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A failover repeated a seed that nothing awaited](a-failover-repeated-a-slow-seed.md)
 - [`init` made `scratch` of too much](init-made-scratch-of-too-much.md)
 - [A failed `restart --fresh` passed for undone](a-failed-fresh-restart-passed-for-undone.md)
+- [Names of litter hid data](litter-hid-data.md)

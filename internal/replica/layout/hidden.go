@@ -52,8 +52,9 @@ func (s *hiddenSearch) inContainer(old spec.Sidecar) error {
 		switch {
 		case len(s.found) == maxHidden:
 			return fs.SkipAll
-		case isGivenUp || wasUnseen || litter.MayStayBehind(file.Path):
+		case isGivenUp || wasUnseen:
 			return fs.SkipDir
+		case litter.MayStayBehind(file.Path) && !s.isStore(file, attr):
 		case (attr.IsRegular() || attr.IsSymlink()) && !isMarker && !s.isElsewhere(file):
 			s.found = append(s.found, file)
 		}
@@ -65,6 +66,16 @@ func (s *hiddenSearch) inContainer(old spec.Sidecar) error {
 		}
 	}
 	return nil
+}
+
+// isStore also returns true for a file that cannot be read.
+func (s *hiddenSearch) isStore(file layers.File, attr volume.Attr) bool {
+	if !attr.IsRegular() || attr.Size == 0 {
+		return false
+	}
+	head := make([]byte, min(attr.Size, volume.BlockSize))
+	n, err := s.view.ReadAt(attr.Inode, head, 0)
+	return n == 0 && err != nil || layers.IsStore(file.Path, head[:n])
 }
 
 // mountPoints returns where a container has state, once its image's links are followed.

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path"
@@ -17,7 +18,9 @@ import (
 
 const oldUpper = layers.Dir + "/_app/old/upper/"
 
-// put makes files whose bytes are their names, and a whiteout for each name that ends with "!".
+var storeBytes = map[string]string{"app.db": "SQLite format 3\x00", "000003.log": "\x9c\x12\x00\x01key"}
+
+// put makes files whose bytes are their names or storeBytes, and a whiteout for each name that ends with "!".
 func put(t *testing.T, view *volume.View, names ...string) {
 	for _, name := range names {
 		name, isWhiteout := strings.CutSuffix(name, "!")
@@ -28,7 +31,7 @@ func put(t *testing.T, view *volume.View, names ...string) {
 			continue
 		}
 		file := testkit.Must(view.Create(dir.Inode, path.Base(name), volume.NewFile{Mode: 0o644}, 1))
-		testkit.Must(view.WriteAt(file.Inode, []byte(path.Base(name)), 0, 1))
+		testkit.Must(view.WriteAt(file.Inode, []byte(cmp.Or(storeBytes[path.Base(name)], path.Base(name))), 0, 1))
 	}
 }
 
@@ -54,7 +57,7 @@ func changed(t *testing.T, old, next, nextDigest string, files ...string) (state
 func TestWhatAReleaseMovesIntoStateAndWhatItWouldHide(t *testing.T) {
 	layer := []string{
 		oldUpper + "srv/new/photo", oldUpper + "srv/new/gone!", oldUpper + "srv/removed!", oldUpper + "code",
-		oldUpper + "tmp/a", oldUpper + "var/log/b",
+		oldUpper + "root/.cache/a", oldUpper + "var/log/b",
 	}
 	for _, tc := range []struct{ old, next, digest, has, state, hidden string }{
 		{"", "", "old", "", "", "[]"},
@@ -71,6 +74,21 @@ func TestWhatAReleaseMovesIntoStateAndWhatItWouldHide(t *testing.T) {
 		if strings.Join(state, " ") != tc.state || hidden != tc.hidden {
 			t.Errorf("from %q to %q: the state has %v, and %s is hidden; want %s and %s",
 				tc.old, tc.next, state, hidden, tc.state, tc.hidden)
+		}
+	}
+}
+
+func TestDataUnderALittersNameHoldsUpANewImage(t *testing.T) {
+	var layer []string
+	for name := range strings.FieldsSeq("app.log db/000003.log root/.cache/app.db tmp/a tmp/app.db var/log/000003.log") {
+		layer = append(layer, oldUpper+name)
+	}
+	for spec, want := range map[string]string{
+		"state: /srv": "[/db/000003.log /tmp/app.db]",
+		"":            "[/app.log /db/000003.log /tmp/a /tmp/app.db]",
+	} {
+		if _, hidden := changed(t, spec, spec, "new", layer...); hidden != want {
+			t.Errorf("with %q, %s is hidden; want %s", spec, hidden, want)
 		}
 	}
 }

@@ -365,6 +365,8 @@ func explain(kind string, in *instance) string {
 	case kind == EventDemoted:
 		return fmt.Sprintf("snapshot readers replace the live reader for now, because %v; "+
 			"if this goes on, run `driftwell check`", in.fault)
+	case errors.Is(in.fault, capture.ErrLayerChanged):
+		return liveRestartMessage(in.fault) + "; put logs and caches under `scratch`, and busy data under `state`"
 	case kind == EventRestarted && in.live:
 		return liveRestartMessage(in.fault)
 	case kind == EventRestarted:

@@ -5,7 +5,6 @@ package reader
 // the layer read-only, and has its own changes in memory, where they are listed after each answer.
 
 import (
-	"fmt"
 	"os"
 	"slices"
 
@@ -21,9 +20,15 @@ func (in *instance) tamperings() error {
 	if err := judge(in.mount.Tamperings()); err != nil {
 		return err
 	}
-	file, found, err := in.newChange(layout.LitterOf(in.launcher.Spec).ReaderMayChange)
-	if found {
-		return changedInMemory(file)
+	litter := layout.LitterOf(in.launcher.Spec)
+	changes, err := in.changesInMemory()
+	for _, change := range changes {
+		// An overlay leaves the directory of a temporary file behind, and copies a lock file that is merely opened.
+		isBare := change.IsEmptyDir() && litter.Includes(change.Path) ||
+			change.IsEmpty() && layers.IsProcessFile(change.Path)
+		if !isBare && !in.madeAtStart[change] {
+			return changedInMemory(in.fileOf(change))
+		}
 	}
 	return err
 }
@@ -32,32 +37,14 @@ func changedInMemory(file layers.File) error {
 	return tamperError{capture.Tampering{Verb: "changed", Path: file.InVolume()}}
 }
 
-// checkKeepsNoCache returns an error if a live reader has kept a temporary file since its start. That may be a cache,
-// which no write reaches, so the reader must not move.
-func (in *instance) checkKeepsNoCache() error {
-	file, found, err := in.newChange(layout.LitterOf(in.launcher.Spec).IsTrace)
-	if found {
-		return fmt.Errorf("%w: it has kept %.200q, which may be a cache", capture.ErrLayerChanged, file)
-	}
-	return err
-}
-
-// newChange returns a file that a live reader has changed since its start, if any is not excused.
-func (in *instance) newChange(excused func(path string) bool) (_ layers.File, found bool, _ error) {
-	changes, err := in.changesInMemory(excused)
-	for _, change := range changes {
-		if !in.madeAtStart[change] {
-			return in.fileOf(change), true, nil
-		}
-	}
-	return layers.File{}, false, err
-}
-
-func (in *instance) changesInMemory(excused func(path string) bool) ([]container.Change, error) {
+// changesInMemory lists those of a live reader, apart from the ones that it may always keep.
+func (in *instance) changesInMemory() ([]container.Change, error) {
 	if !in.launcher.ReadOnlyLayers {
 		return nil, nil
 	}
-	return in.app.Changes(func(path string) bool { return excused(path) || in.launcher.Spec.IsDisposable(path) })
+	litter := layout.LitterOf(in.launcher.Spec)
+	mayKeep := func(path string) bool { return litter.ReaderMayKeep(path) || in.launcher.Spec.IsDisposable(path) }
+	return in.app.Changes(mayKeep)
 }
 
 func (in *instance) fileOf(change container.Change) layers.File {
@@ -100,11 +87,11 @@ func WithoutRewrites(changes []capture.Tampering, own, committed *volume.View) [
 
 func (in *instance) settleInMemory(committed *volume.View) error {
 	litter := layout.LitterOf(in.launcher.Spec)
-	changes, err := in.changesInMemory(litter.IsTrace)
+	changes, err := in.changesInMemory()
 	in.madeAtStart = map[container.Change]bool{}
 	for _, change := range changes {
 		in.madeAtStart[change] = true
-		if litter.ReaderMayChange(change.Path) {
+		if litter.Includes(change.Path) {
 			continue
 		}
 		var own layers.Content

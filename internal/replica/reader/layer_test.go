@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/images"
 )
 
@@ -54,14 +55,19 @@ func TestAReaderShowsNothingThatItsOverlayHasCached(t *testing.T) {
 }
 
 func TestLitterNeitherStopsAReaderNorReplacesALiveOne(t *testing.T) {
-	env := []string{"SETTINGS=/etc/app.conf", "STAMP=/tmp/started", "ACCESS_LOG=/var/log/app/access"}
+	env := []string{"SETTINGS=/etc/app.conf", "STAMP=/tmp/started"}
 	eachKindWithLayers(t, spec.Paths{"/data"}, env, func(g *rig, kind spec.Readers) {
 		g.change(http.MethodPut, "/uploads/first", "")
+		g.change(http.MethodPut, "/var/log/first", "")
 		g.wantInTheEnd("/file/data/n", g.change(http.MethodPut, "/data/n", "0"), "0")
 		for n := range 3 {
 			g.change(http.MethodPut, fmt.Sprint("/tmp/upload-", n), "x")
 			g.change(http.MethodPut, fmt.Sprint("/uploads/unseen-", n), "x")
 			g.wantRead("/file/data/n", g.change(http.MethodPut, "/data/n", fmt.Sprint(n)), fmt.Sprint(n))
+			g.wantRead("/mark/var/log/app/access", 0, "")
+			g.wantRead("/spool/tmp/part", 0, "")
+			g.wantRead("/spool/tmp/held.lock", 0, "")
+			g.wantRead("/touch/tmp/app.lock", 0, "")
 		}
 		stats := g.Stats()
 		if stats.Demotions+stats.Restarts+stats.Failed > 0 || kind == spec.ReadersLive && stats.Starts > 1 {
@@ -71,7 +77,10 @@ func TestLitterNeitherStopsAReaderNorReplacesALiveOne(t *testing.T) {
 }
 
 func TestAReaderDoesNotAnswerOnceItHasChangedAFileOfItsRoot(t *testing.T) {
-	for name, state := range map[string]spec.Paths{"/count": {"/data"}, "/srv/old": {"/data"}, "/tmp/count": nil} {
+	data := spec.Paths{"/data"}
+	for name, state := range map[string]spec.Paths{
+		"/count": data, "/srv/old": data, "/tmp/count": nil, "/tmp/session": data, "/srv/cache": data, "/srv/a.lock": nil,
+	} {
 		eachKindWithLayers(t, state, nil, func(g *rig, _ spec.Readers) {
 			g.wantInTheEnd("/file/srv/old", g.change(http.MethodPut, "/srv/old", "1"), "1")
 			g.wantRefusal("/mark"+name, 0, patience)
@@ -88,10 +97,20 @@ func TestAReaderWhoseStartWritesOtherBytesThanThePrimarysDoesNotAnswer(t *testin
 	})
 }
 
-func TestAReadersOwnCacheDoesNotOutlastItsVersion(t *testing.T) {
+func TestAReadersOwnCopyOfALogDoesNotHideThePrimarys(t *testing.T) {
 	eachKindWithLayers(t, spec.Paths{"/data"}, nil, func(g *rig, _ spec.Readers) {
-		g.wantInTheEnd("/mark/tmp/page", 0, "")
-		g.wantRead("/file/tmp/page", 0, "x")
-		g.wantInTheEnd("/file/tmp/page", g.change(http.MethodPut, "/data/n", "1"), "none\n")
+		g.wantInTheEnd("/touch/events.log", g.change(http.MethodPut, "/events.log", "old"), "")
+		g.wantInTheEnd("/file/events.log", g.change(http.MethodPut, "/events.log", "new"), "new")
+	})
+}
+
+func TestAFileWithoutANameIsNoChange(t *testing.T) {
+	eachKindWithLayers(t, nil, []string{"NAMELESS=/tmp/heartbeat"}, func(g *rig, _ spec.Readers) {
+		before := testkit.Must(g.mount.ChangesSoFar())
+		_, err := g.ask(http.MethodGet, "/pid", "")
+		check(g.t, err)
+		if after := testkit.Must(g.mount.ChangesSoFar()); after != before {
+			g.t.Errorf("the primary's count of changes went from %d to %d", before, after)
+		}
 	})
 }

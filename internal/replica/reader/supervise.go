@@ -164,9 +164,7 @@ func (r *Reader) advance(in *instance) {
 	if err == nil {
 		expectsNewPrimary := r.spare != nil
 		r.mu.Unlock()
-		if err = in.checkKeepsNoCache(); err == nil {
-			err = moveMount(in.mount.Mount, view, report, expectsNewPrimary)
-		}
+		err = moveMount(in.mount.Mount, view, report, expectsNewPrimary)
 		view.Close()
 		r.mu.Lock()
 	}

@@ -124,23 +124,33 @@ func (fs *fileSystem) outdatedBy(c volume.Change) (name string, outdated bool) {
 	case c.After.Mode != c.Before.Mode || c.After.UID != c.Before.UID || c.After.GID != c.Before.GID:
 		return name, true
 	}
-	// An overlay passes reads on, so a reader does see new bytes. But no lock of a file in a layer is reported, and
-	// without that only a fresh start is known to make sense of them.
-	file, _ := layers.Locate(name)
-	return name, c.After.IsRegular() && (!fs.opts.Follow || !fs.opts.Litter.IsTrace(file.Path))
+	// No lock of a file in a layer is reported, and without that only a fresh start is known to make sense of new bytes.
+	// Nor would a reader see them if it has opened the file for writing, which gives it a copy. So logs are no exception.
+	return name, c.After.IsRegular() && (!fs.opts.Follow || !layers.IsRuntimes(name))
 }
 
 // excuses reports whether a change to a file is to count for nothing, because of its place or name in a layer.
-func (fs *fileSystem) excuses(inode volume.Inode) bool {
-	if !fs.isLayerNode(inode) {
-		return false
+// If it counts, passing says that it does so only for as long as the file is there.
+func (fs *fileSystem) excuses(t Tampering) (excused, passing bool) {
+	if !fs.isLayerNode(t.inode) {
+		return false, false
 	}
-	file, isApps := layers.Locate(fs.nodes.path(inode))
-	isLitter := isApps && fs.opts.Litter.ReaderMayChange(file.Path)
-	if isLitter {
-		fs.lastLitter.Store(&file)
+	file, isApps := layers.Locate(fs.nodes.path(t.inode))
+	if !isApps {
+		return true, false
 	}
-	return isLitter || !isApps
+	attr, err := fs.view.GetAttr(t.inode)
+	// A file without a name dies with its process, as memory does. Gunicorn's workers touch one every second.
+	isNameless := err == nil && attr.Nlink == 0 && t.Verb != displacedVerb
+	if !isNameless && !fs.opts.Litter.Includes(file.Path) {
+		return false, false
+	}
+	fs.lastLitter.Store(&file)
+	if isNameless || !fs.opts.Follow || !fs.tampering.hasStarted() || fs.opts.Litter.ReaderMayKeep(file.Path) {
+		return true, false
+	}
+	staysEmpty := err == nil && attr.Size == 0 && !t.addsBytes()
+	return staysEmpty && layers.IsProcessFile(file.Path), t.inode.IsPrivate()
 }
 
 // noteArrival follows a rename in a layer, where a file's path decides what a change to it means.

@@ -1,11 +1,17 @@
 package layers
 
-import "regexp"
+import (
+	"bytes"
+	"regexp"
+)
 
 var (
 	bytecode    = regexp.MustCompile(`/__pycache__(/|$)|\.pyc$`)
-	processFile = regexp.MustCompile(`(?i)^/(var/)?(run|lock)(/|$)|\.(pid|lock)$|/hsperfdata_`)
-	temporary   = regexp.MustCompile(`(?i)/[._]*(te?mp|(py)?caches?)_*(/|$)|\.te?mp$`)
+	processFile = regexp.MustCompile(`(?i)^/(var/)?(run|lock)(/|$)|\.(pid|lock)$`)
+	jvmCounters = regexp.MustCompile(`/hsperfdata_`)
+	temporary   = regexp.MustCompile(`(?i)/[._]*te?mp_*(/|$)|\.te?mp$`)
+	cache       = regexp.MustCompile(`(?i)/[._]*(py)?caches?_*(/|$)`)
+	systemLog   = regexp.MustCompile(`^/var/log(/|$)`)
 	toolFile    = regexp.MustCompile(`/\.\w+_history$|/\.(npm|viminfo|lesshst|wget-hsts)(/|$)|/nohup\.out$`)
 	logDir      = regexp.MustCompile(`(?i)/[._]*logs?_*(/|$)`)
 	logName     = regexp.MustCompile(`(?i)[._-]log(\.[0-9]+)?$`)
@@ -14,8 +20,29 @@ var (
 // IsBytecode reports whether an absolute path is that of code which an interpreter has compiled.
 func IsBytecode(path string) bool { return bytecode.MatchString(path) }
 
+// IsRuntimes reports whether a file is a language runtime's own, and so never shows in a response.
+func IsRuntimes(path string) bool { return IsBytecode(path) || jvmCounters.MatchString(path) }
+
+// IsProcessFile reports whether a file is named like a pid or lock file.
+func IsProcessFile(path string) bool { return processFile.MatchString(path) }
+
+// IsTrace reports whether a file only records that a process has run, whatever the spec says.
+func IsTrace(path string) bool {
+	return IsRuntimes(path) || IsProcessFile(path) || systemLog.MatchString(path)
+}
+
 // NamedLikeLog reports whether a file's name says that it is a log. Many stores name their write-ahead logs so too.
 func NamedLikeLog(path string) bool { return logName.MatchString(path) }
+
+// IsStore reports whether the first bytes of a file show that it holds data, though it is named like litter.
+// SQLite marks its files, and a write-ahead log is binary where other logs are text.
+func IsStore(path string, head []byte) bool {
+	if IsTrace(path) || cache.MatchString(path) {
+		return false
+	}
+	isBinaryLog := NamedLikeLog(path) && bytes.IndexByte(head, 0) >= 0
+	return isBinaryLog || bytes.HasPrefix(head, []byte("SQLite format 3\x00"))
+}
 
 // Litter goes by the usual names of files that hold no data. Its methods take absolute paths in a container.
 type Litter struct {
@@ -24,18 +51,19 @@ type Litter struct {
 	BesideState bool
 }
 
-// IsTrace reports whether a file only records that a process has run: a pid or lock file, bytecode or a log.
-func (l Litter) IsTrace(path string) bool {
-	isLog := l.BesideState && (logDir.MatchString(path) || logName.MatchString(path))
-	return isLog || IsBytecode(path) || processFile.MatchString(path)
+// Includes reports whether a file is litter. A reader may write such a file as it starts, or for the time of one read.
+func (l Litter) Includes(path string) bool {
+	isTemporary := temporary.MatchString(path) || cache.MatchString(path)
+	return l.ReaderMayKeep(path) || IsProcessFile(path) || l.BesideState && isTemporary
 }
 
-// ReaderMayChange reports whether a file is a trace, or a temporary one beside the state.
-func (l Litter) ReaderMayChange(path string) bool {
-	return l.IsTrace(path) || l.BesideState && temporary.MatchString(path)
+// ReaderMayKeep reports whether a reader may answer though it has left bytes of its own in a file.
+func (l Litter) ReaderMayKeep(path string) bool {
+	return IsRuntimes(path) || l.BesideState && (logDir.MatchString(path) || NamedLikeLog(path))
 }
 
-// MayStayBehind reports whether a new image may start without a file. The old layer keeps it in any case.
+// MayStayBehind reports whether a new image may start without a file, unless that [IsStore].
+// The old layer keeps it in any case.
 func (l Litter) MayStayBehind(path string) bool {
-	return l.IsTrace(path) || temporary.MatchString(path) || logDir.MatchString(path) || toolFile.MatchString(path)
+	return l.Includes(path) || IsTrace(path) || cache.MatchString(path) || toolFile.MatchString(path)
 }

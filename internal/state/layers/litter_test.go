@@ -7,9 +7,10 @@ import (
 
 func TestWhichFilesMayStayBehind(t *testing.T) {
 	for want, paths := range map[bool]string{
-		true: "/tmp /var/tmp/a /run/a /var/run/a /var/lock/a /var/log/a /app/logs/a /root/.cache/a /app/__pycache__/a " +
+		true: "/run/a /var/run/a /var/lock/a /var/log/a /root/.cache/a /app/__pycache__/a " +
 			"/app/Cache/a /a.pid /a.lock /root/.bash_history",
-		false: "/data/a.db /app/templates/a /blog/a /app/catalog /app/run/a /var/lib/a /000003.log /cached.db",
+		false: "/data/a.db /app/templates/a /blog/a /app/catalog /app/run/a /var/lib/a /000003.log /cached.db " +
+			"/tmp/a /var/tmp/a /app/logs/a",
 	} {
 		for path := range strings.FieldsSeq(paths) {
 			if (Litter{}).MayStayBehind(path) != want {
@@ -19,9 +20,9 @@ func TestWhichFilesMayStayBehind(t *testing.T) {
 	}
 }
 
-func TestAReaderMayChangeLogsAndTemporaryFilesOnlyBesideAState(t *testing.T) {
+func TestLogsAndTemporaryFilesAreLitterOnlyBesideAState(t *testing.T) {
 	for path := range strings.FieldsSeq("/tmp/a /var/log/a /app/access.log /root/.cache/a") {
-		if (Litter{}).ReaderMayChange(path) || !(Litter{BesideState: true}).ReaderMayChange(path) {
+		if (Litter{}).Includes(path) || !(Litter{BesideState: true}).Includes(path) {
 			t.Errorf("%s is misjudged", path)
 		}
 	}

@@ -58,11 +58,8 @@ func ExportApart(ctx context.Context, view *volume.View, w io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("export: %w", err)
 	}
-	root, err := view.ReadDir(volume.RootInode, "", 2)
-	litter := layers.Litter{BesideState: len(root) > 1}
-	matters := func(upper volume.Entry) bool { return hasData(view, upper.Inode, litter) }
-	if err != nil || !slices.ContainsFunc(uppers, matters) {
-		return err
+	if !slices.ContainsFunc(uppers, func(upper volume.Entry) bool { return hasData(view, upper.Inode) }) {
+		return nil
 	}
 	for _, upper := range uppers {
 		_, err := fmt.Fprintln(w, upper.Name)
@@ -90,9 +87,9 @@ func findLayers(view *volume.View) (uppers []volume.Entry, err error) {
 }
 
 // hasData also returns true for a layer that cannot be read, whose export will say why.
-func hasData(view *volume.View, upper volume.Inode, litter layers.Litter) bool {
+func hasData(view *volume.View, upper volume.Inode) bool {
 	stopped := walk(&volumeTree{view: view, root: upper}, func(e entry) error {
-		if e.is(syscall.S_IFDIR) || e.is(syscall.S_IFSOCK) || litter.IsTrace("/"+e.String()) {
+		if e.is(syscall.S_IFDIR) || e.is(syscall.S_IFSOCK) || layers.IsTrace("/"+e.String()) {
 			return nil
 		}
 		return fs.SkipAll

@@ -144,7 +144,9 @@ func TestAnImportHasTheLayersOfItsExport(t *testing.T) {
 }
 
 func TestAnExportLeavesOutLayersThatHaveOnlyTraces(t *testing.T) {
-	for name, isExported := range map[string]bool{"app.pid": false, "var/log/access": false, "tmp/upload": true} {
+	for name, isExported := range map[string]bool{
+		"app.pid": false, "var/log/access": false, "tmp/upload": true, "events.log": true,
+	} {
 		view := newView(volume.Options{})
 		put(view, "rows", syscall.S_IFREG)
 		put(view, appLayer+"/"+name, syscall.S_IFREG)

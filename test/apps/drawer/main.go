@@ -4,6 +4,8 @@
 //	GET    /file/PATH    returns it, or the names in a directory
 //	DELETE /file/PATH    removes it
 //	GET    /mark/PATH    adds a byte to the file, though it is a read
+//	GET    /touch/PATH   opens the file for writing, and adds nothing
+//	GET    /spool/PATH   writes the file and removes it
 //	GET    /pid          returns what tells this process from others
 //	POST   /crash        exits soon after its answer
 //
@@ -12,6 +14,7 @@
 //	SETTINGS    is written at each start, with the same bytes
 //	STAMP       is written at each start, with new bytes
 //	PID_FILE    is made at each start, which fails if it exists
+//	NAMELESS    is made and removed at each start, and gets a byte for each request
 //	ACCESS_LOG  gets a line for each request
 //	TIMER_LOG   gets a line ten times a second
 package main
@@ -29,10 +32,16 @@ import (
 	"time"
 )
 
+var nameless *os.File
+
 func main() {
 	self := rand.Text()
 	err := errors.Join(save(os.Getenv("SETTINGS"), "settings", os.O_TRUNC), save(os.Getenv("STAMP"), self, os.O_TRUNC),
 		save(os.Getenv("PID_FILE"), "1", os.O_EXCL))
+	if name := os.Getenv("NAMELESS"); name != "" && err == nil {
+		nameless, err = os.Create(name)
+		err = errors.Join(err, os.Remove(name))
+	}
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -50,6 +59,10 @@ func main() {
 	handle("GET /mark/{path...}", func(_ io.Writer, _ io.Reader, name string) error {
 		return save(name, "x", os.O_APPEND)
 	})
+	handle("GET /touch/{path...}", func(_ io.Writer, _ io.Reader, name string) error { return save(name, "", 0) })
+	handle("GET /spool/{path...}", func(_ io.Writer, _ io.Reader, name string) error {
+		return errors.Join(save(name, "x", 0), os.Remove(name))
+	})
 	handle("GET /pid", func(w io.Writer, _ io.Reader, _ string) error { _, err := fmt.Fprint(w, self); return err })
 	handle("POST /crash", func(io.Writer, io.Reader, string) error {
 		time.AfterFunc(200*time.Millisecond, func() { os.Exit(1) })
@@ -61,6 +74,7 @@ func main() {
 func handle(pattern string, serve func(w io.Writer, body io.Reader, name string) error) {
 	http.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		_ = save(os.Getenv("ACCESS_LOG"), r.URL.Path+"\n", os.O_APPEND) // as loggers do
+		_, _ = nameless.WriteString("x")                                // There may be none.
 		if err := serve(w, r.Body, "/"+r.PathValue("path")); errors.Is(err, fs.ErrNotExist) {
 			http.Error(w, "none", http.StatusNotFound)
 		} else if err != nil {

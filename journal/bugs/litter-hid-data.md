@@ -1,0 +1,26 @@
+# Names of litter hid data
+
+**Found by.** Reading the code of [layers](../layers.md). The first two were then seen on a cluster.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An app opened `/events.log` at its start, appended to it in a write, and served it. A live reader gave a linearizable read the empty file, beside the newer `state`. | To open a file for writing gives a live reader its own copy. A change to the primary's log did not replace the reader. | It does now. Only bytecode and the JVM's counters are excepted. |
+| A reader answered a read that had saved `/tmp/session`, or bytes in a `.lock` file. | Any change under a litter's name was excused. | After its start, a reader's temporary files must be gone when it answers, and its new lock files empty. |
+| A new image left a SQLite file in `/tmp` or a store's `000003.log` behind, without a word. So it did all of `/tmp` for a spec with no `state`. | Only names were judged. | SQLite's mark and a binary log hold up a deploy. Without a `state`, so does any file in a directory named like `tmp` or `logs`, outside `/var/log`. |
+| `export` left out a layer that had only files named like logs. | The same. | Only `/var/log`, bytecode, pid and lock files count for nothing. |
+| An app with no `state` that writes to an unlinked file counted as busy. | The file was judged by the name that it once had. | A file without a name counts as memory. |
+
+**Not chosen.** Telling from a copy's access time whether a live reader has read its own log. That misses a size from `stat`, and a mapping.
+
+**Cost.** If the primary and a live reader both log to a file outside `scratch`, each of the primary's lines replaces the reader. A read that fills a cache goes to the primary.
+One read's temporary file can spoil another's answer, which is then refused. `scratch` avoids all three, and the events say so.
+
+**What remains.**
+
+- With a `state`, a reader still answers after it has added to a file that is named like a log, and those lines are lost.
+- With a `state`, a text log or a plain file in `/tmp` still stays behind at a new image with no refusal.
+- A socket outside `/run` outlasts a crash, as in Docker. An app that binds it without removing it first did not start again.
+- By reading: the primary counts no change to litter. So a write that changes only litter and then sends a 401 counts as having had no effect.
+
+**Tests.** `TestAReadersOwnCopyOfALogDoesNotHideThePrimarys`, `TestAReaderDoesNotAnswerOnceItHasChangedAFileOfItsRoot`, `TestDataUnderALittersNameHoldsUpANewImage`,
+`TestAnExportLeavesOutLayersThatHaveOnlyTraces`, `TestAFileWithoutANameIsNoChange`.
