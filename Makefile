@@ -42,7 +42,7 @@ demo: can-run build example
 	go build -o build/driftload ./test/cmd/driftload
 	scripts/demo
 
-## schema: rewrite the JSON Schema after a change to the spec's keys or to docs/spec.md
+## schema: rewrite the JSON Schema after a change to the spec's keys or to docs/reference/spec.md
 schema: setup
 	$(GO_TEST) ./internal/spec -run SchemaIsInStep -write-schema
 
@@ -98,7 +98,7 @@ unit threads e2e upgrade compare promises-short: can-test
 # The releases before the last, whose data must still open.
 OLDER := 5eba9b2 ee1446f eb61d048 60fc4d91
 
-## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
+## promises: the black-box check of test/promises/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
 JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 promises: can-run build $(CURDIR)/build/driftwell-$(RELEASED)
 	test/promises/run -jobs $(JOBS) -old build/driftwell-$(RELEASED) bin/driftwell $(SCENARIOS)
@@ -352,7 +352,7 @@ bench-databases: can-run
 bench-pages: example-images
 	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench Pages -benchtime 1x
 
-## bench-fleet: 5,000 tenants on 10 and on 70 nodes (long, and for a large machine; docs/fleet.md has smaller sizes)
+## bench-fleet: 5,000 tenants on 10 and on 70 nodes (long, and for a large machine; bench/README.md has smaller sizes)
 bench-fleet: can-run
 	$(BENCH) -timeout 3h -bench '^BenchmarkFleet$$' -state-mib 256 $(BENCHFLAGS)
 

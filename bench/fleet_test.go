@@ -48,7 +48,7 @@ type fleet struct {
 	tenants []fleetTenant
 }
 
-// BenchmarkFleet runs a hosting company: see docs/fleet.md.
+// BenchmarkFleet runs a hosting company: see README.md.
 func BenchmarkFleet(b *testing.B) {
 	if *clusterConfig != "" {
 		runFleet(b, rig.Attach(b, *clusterConfig), faultsByHand{})

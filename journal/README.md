@@ -152,6 +152,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Checks that could not fail](checks-that-could-not-fail.md) | Which scenarios were weaker than their promises, and which have been seen to fail since? |
 | [Limits that weakened a promise](weakened-promises.md) | What the documents once subtracted from the promises, and what became of each limit. |
 | [Measuring 0.3.0](measuring-0.3.0.md) | Which targets does the release miss, and why? |
+| [The figures of 0.3.0](figures-by-run.md) | What did each run measure? |
 | [Earlier figures](earlier-figures.md) | The main job at earlier commits, and those commits against each other. |
 | [Bugs](bugs/README.md), and [those until 5eba9b2](bugs.md) | Each real one, with the test that now holds it. |
 

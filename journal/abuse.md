@@ -1,7 +1,7 @@
 # Bounding what an input costs
 
 A review found thirteen ways for a tenant, a stranger or a revoked machine to harm others. Most were one mistake: an input's size
-had a bound, and the work or memory that it caused had none. [docs/input-bounds.md](../docs/input-bounds.md)
+had a bound, and the work or memory that it caused had none. [test/input-bounds.md](../test/input-bounds.md)
 now lists every input, and `testkit.Cost` lets a fuzz test bound CPU time and allocation for each one.
 
 Making that list showed more of the kind. A name from a tar header kept the whole header, up to a megabyte, alive in the volume. A GNU

@@ -71,7 +71,7 @@ A fork is private and has no secrets by default, since an app without its passwo
 
 ## What was measured
 
-[The benchmark's figures](../docs/archive.md#what-it-costs) are from one small run. Two guesses were wrong. A base of Quaystall was expected to compress
+[The benchmark's figures](../docs/performance.md#the-archive) are from one small run. Two guesses were wrong. A base of Quaystall was expected to compress
 to half, and does not compress at all. And replay ran at 2 MiB/s on three busy cores, where the rule for increments assumes 6. At that rate the log
 before an increment takes two minutes and not 40 s, so the worst moment of 8 GiB would miss the target of five minutes.
 

@@ -7,7 +7,7 @@ stated what Driftwell does *not* do, they stopped at the first wrong response, a
 
 | | |
 |---|---|
-| Delete them | Nothing would keep [the fault model](../docs/fault-model.md) true. |
+| Delete them | Nothing would keep [the fault model](../docs/guarantees.md#what-driftwell-survives) true. |
 | Negate each assertion | That shows the harm, and nothing of what follows it. |
 | Test the harm, and then the containment or the remedy that the page gives | Chosen. It costs two more deploys in the cluster tests. |
 

@@ -1,6 +1,6 @@
 # One balancer for reads
 
-The rules are in the comments of `internal/gateway/balance`, and what users see in [docs/overload.md](../docs/overload.md#how-reads-are-shared).
+The rules are in the comments of `internal/gateway/balance`, and what users see in [docs/reference/http.md](../docs/reference/http.md#overload).
 
 ## The problem
 

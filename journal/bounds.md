@@ -30,7 +30,7 @@ new writes are refused instead of admitted to a long wait. When the encoder is b
 
 ## Disk
 
-A node gives way in steps (`replica/diskspace`, and the table in [replication-cost.md](../docs/replication-cost.md#bounds)).
+A node gives way in steps (`replica/diskspace`, and the table in [replication-cost.md](../docs/reference/nodes.md#bounds)).
 A primary does not ask how full its followers are: an answer would be stale by hundreds of megabytes. Each member guards
 its own disk, and a follower that drops entries slows the primary only if the quorum needs it.
 

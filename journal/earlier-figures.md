@@ -96,7 +96,7 @@ Each command follows `go test -tags seccomp ./bench -run '^$' -benchtime 1x -sta
 | Writes resume after the primary loses power | 1.07 s (1.05–1.16) | 2 s | 33547e0b | the same |
 | The backlog is gone | 2.8 s (2.3–3.2) | | 33547e0b | the same |
 
-An app that sleeps for 20 s before it reads its files [starts early](../docs/moves.md#slow-apps-start-early). Its writes stopped for 76 ms at a move and 433 ms at a failover
+An app that sleeps for 20 s before it reads its files [starts early](../docs/reference/placement.md#slow-apps-start-early). Its writes stopped for 76 ms at a move and 433 ms at a failover
 (`make bench-slow-start`, sites 10 to 20 ms apart, one run on five shared cores of an AMD EPYC).
 
 These are from 5eba9b2 or before, and mostly from single runs.
@@ -112,7 +112,7 @@ These are from 5eba9b2 or before, and mostly from single runs.
 
 ## Databases, with the write log off
 
-`make bench-databases` compares [each hold](../docs/databases.md) with PostgreSQL 15's synchronous standby, and with Redis 7.0's replica and `WAIT 1`.
+`make bench-databases` compares [each hold](../docs/reference/connections.md#databases) with PostgreSQL 15's synchronous standby, and with Redis 7.0's replica and `WAIT 1`.
 Every copy is 10 ms away and really syncs. Clients are at the primary's site, and pgbench has scale 20. Each cell gives two runs, in operations a second.
 
 | | Clients | Its own replication | `hold: sync` | `hold: output` | The better hold's ratio | Target |

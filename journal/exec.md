@@ -1,7 +1,7 @@
 # Running a command in the primary
 
 **Problem.** People migrate databases and repair data from a shell. A command in the primary's container reads and writes state that is
-not yet committed, so what it prints could show a write that is later rolled back. [exec.md](../docs/exec.md) has the promises.
+not yet committed, so what it prints could show a write that is later rolled back. [exec.md](../docs/deploying.md#running-a-command) has the promises.
 
 Nothing here was timed. These choices were made on paper, and the tests in `test/e2e/exec_test.go` hold them.
 

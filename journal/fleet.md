@@ -8,7 +8,7 @@ Nothing above 12 nodes had run. The first measurement was of 150 idle services o
 | The node with all 150 primaries | 315 MB: 2 MB, 8 descriptors and 4 threads for each, and the apps besides | 8.8% |
 | A node with 150 backups or witnesses | 51 to 57 MB | 3.4% |
 
-The targets were 100 KB for a member and 5% for a node. [docs/fleet.md](../docs/fleet.md#what-it-costs) has where it ended.
+The targets were 100 KB for a member and 5% for a node. [docs/reference/placement.md](../docs/performance.md#fleets-and-instances) has where it ended.
 
 ## Sleep
 
@@ -98,7 +98,7 @@ hundred MB on each node. Ten times larger would need connections made on demand,
 **The question for separate machines.** Do 70 nodes take 5,000 deploys in one burst, at 50 a second, with no node taken for down? Is the main job at most 10% worse beside
 those services? Do all of a lost site's services take writes within 5 s? The nodes and the main job together do not fit 32 cores.
 
-It ran twice, on twelve virtual machines. [The manual](../docs/fleet.md#what-it-costs) has the second run and its conditions. In the first the six reference nodes had two cores, and there was no main job.
+It ran twice, on twelve virtual machines. [The manual](../docs/performance.md#fleets-and-instances) has the second run and its conditions. In the first the six reference nodes had two cores, and there was no main job.
 
 | | First run | Second run |
 |---|---|---|

@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 [test/load](../test/load) and [test/check](../test/check) were written beside the product, and could share its blind spots. So
-the promises in [docs/guarantees.md](../docs/guarantees.md) and [docs/http.md](../docs/http.md) were also checked with another app, other
+the promises in [docs/guarantees.md](../docs/guarantees.md) and [docs/reference/http.md](../docs/reference/http.md) were also checked with another app, other
 clients and another checker. Those are not in this repository. They share only the development cluster with it.
 A later check of the same kind is: see [test/promises](../test/promises/README.md).
 

@@ -17,7 +17,7 @@ The danger in any cure is thrash. A move restarts the app and may copy gigabytes
 | How late a timer wakes a thread, less that thread's wait for a processor | **Chosen.** Load within the machine is taken off, so an idle node and a busy one can be compared. It costs one thread, and 20 wake-ups a second. |
 | Packets that TCP sent again, less those that arrived twice | **Chosen.** The kernel counts them anyway. Copies are left out, since they lose packets whenever they fill a link. |
 
-A slow disk was [already noticed](../docs/moves.md#a-member-that-is-unfit).
+A slow disk was [already noticed](../docs/reference/placement.md#a-member-that-is-unfit).
 
 ## The verdict
 

@@ -1,7 +1,7 @@
 # Many instances
 
 100,000 instances on 70 nodes are 4,300 members a node. So four nodes were run at that density, on six cores of a busy machine. Each figure is one run,
-unless it says otherwise. [The results](../docs/performance.md#instances) are in the documents.
+unless it says otherwise. [The results](../docs/performance.md#fleets-and-instances) are in the documents.
 
 ## A burst that fed on itself
 

@@ -6,7 +6,7 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 Bugs are under [Promises and availability](#promises-and-availability) and [Security](#security). The sections from [Overload](#overload) on are missed speeds, and notes on the code.
 Their figures for `linearizable` reads and for streams were measured with leases, and [such waits are now longer](fixes-cost.md#reads-without-leases).
 
-What no fix could cover is not listed here. [The fault model](../docs/fault-model.md) states it, and [a page of the journal](assumptions.md) links to the proofs.
+What no fix could cover is not listed here. [The fault model](../docs/guarantees.md#what-driftwell-survives) states it, and [a page of the journal](assumptions.md) links to the proofs.
 
 ## Promises and availability
 
@@ -107,7 +107,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   among all tenants' processes, and it kills the largest. This is by reasoning. Two tenants together can also use up the processes of all. The shares cannot be configured.
 - **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
   To try: `net.core.bypass_prot_mem` in containers, on kernels that have it.
-- **About fifty addresses can still get an app stopped by filling sockets that it does not read,** on a node of 16 GiB and by calculation: each may add 4 MiB [once they are crowded](../docs/streams.md#bounds).
+- **About fifty addresses can still get an app stopped by filling sockets that it does not read,** on a node of 16 GiB and by calculation: each may add 4 MiB [once they are crowded](../docs/reference/connections.md#bounds).
   While a stranger keeps them crowded, an unnamed load balancer's clients share one such allowance, and its WebSockets use that up even if the app reads them. To try: ask the kernel what each socket holds.
   Connections that the app has not accepted are outside this rule, and so is an app that answers a request and then neither reads nor closes its connection.
   Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
@@ -115,7 +115,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - The process that answers a tenant's `sendfile` has not run on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
 - Clients may have half of a node's descriptors and apps three eighths. The spool's files and strangers at the admin and peer ports come out of the last eighth, so by calculation several floods at once can still use up a limit of 65,536.
 - Names that the kernel has cached for an app count as its memory, though they could be dropped.
-- **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/security.md#fair-shares), its logs included. A tenant that has nothing on the node yet may find only 72 MiB for its image.
+- **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/reference/security.md#fair-shares), its logs included. A tenant that has nothing on the node yet may find only 72 MiB for its image.
   A tenant that is [held at its floor](bugs/a-tenants-burst-took-a-neighbours-room.md) still gains 8 MiB every 20 s. What its apps have written and no cut has logged is not limited by that floor.
   All this needs a disk about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then.
   Scratch does not count towards a tenant's earlier limit, and any tenant that fills a disk can get scratch beyond a sixteenth of it taken back from others. To try: scale the limit with the size of the disk.
@@ -123,12 +123,12 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   For memory that takes a node whose other tenants hold over a quarter of it. An app with 97% of its memory in use is stopped if it rereads the other 3% within 2 s, even if it answers well enough.
 - **Two tenants that each have 13 GiB or more at a node give way at about the same time,** and a smaller tenant can take the room of a larger one. An image counts only once it is stored. Placement does not know how much room a tenant's image must leave.
   Scratch is looked at ten times a second, so a fast writer can pass its limit for a moment at each start, and a neighbour's writes may be refused until that is given back.
-  A tenant's [earlier limit](../docs/security.md#fair-shares) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
+  A tenant's [earlier limit](../docs/reference/security.md#fair-shares) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
 - The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the operator's apps for writes' streams, and closed ones whose last 64 KiB are unsent.
   It has been tested with a small limit, and never against a pool that was really full.
 - By reading, [the quarter of a disk's last room that a tenant's images and imports leave](bugs/a-tenant-took-the-last-room-for-deploys.md) may be too little for another's deploy. An image that a node fetches for a copy need not leave it.
 - By reading, tenants still share [an ACME authority's limit for one domain](bugs/a-tenant-used-up-the-acme-account.md), such as the cluster's, and a node's pace of about one new order a second.
-- **Some things are bounded and not shared fairly:** one service's requests between its clients. [docs/input-bounds.md](../docs/input-bounds.md)
+- **Some things are bounded and not shared fairly:** one service's requests between its clients. [test/input-bounds.md](../test/input-bounds.md)
   lists them. A tenant's exports are [bounded by number, and not by bytes](bugs/a-tenants-exports-were-not-bounded.md).
 - **A link's bandwidth and the log's pace are shared by service, not by tenant,** so a tenant with more services gets more of them.
   Strangers who flood the services of several tenants can still empty a pool.
@@ -159,7 +159,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   With [more threads](overload.md#why-linearizable-fails-over-worse) on two cores, Quaystall at `linearizable` had refusals in **one failover of 14**, against 7 of 18. No gain was shown in the other apps' failovers, and the two-core table was not run again.
   The reader that restarts at a failover is still very slow for seconds, so its reads wait for the primary's cuts. Nodes of three to five cores get those threads too, and were not measured.
 - While a primary is near its capacity, reads move between it and a nearby copy about once a second, and waits swing with them. **The reopening app's waits were not normal again after a stall in three runs of four.**
-- **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/overload.md#demand-in-an-overload). Where clients send no keys, requests count where they
+- **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/reference/http.md#overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests of overloads use seed 1.
   The slow lock's p99 just misses its bound with one seed in six, and the very slow apps miss theirs with [many](bugs/an-overload-seemed-over-while-the-limit-doubled.md). Behind a lock of uneven times near 50 ms, chance gains take the limit to 90, and the p99 to 5 s.

@@ -1,7 +1,7 @@
 # Queued writes
 
 **Problem.** Every write crossed to the primary, so a continent that was cut off took none, even those that need no answer from the app.
-[docs/queued-writes.md](../docs/queued-writes.md) says what was built. This page says why.
+[docs/reference/queued-writes.md](../docs/reference/queued-writes.md) says what was built. This page says why.
 
 ## No consensus
 

@@ -1,7 +1,7 @@
 # Sidecars and several directories
 
 Of 312 published templates of self-hosted apps, 35% are one container with one volume. Most of the others are an app and its database.
-[docs/sidecars.md](../docs/sidecars.md) says what was built for those. The choices below were made by argument: only the chosen option was built, and none was timed.
+[docs/reference/containers.md](../docs/reference/containers.md#sidecars) says what was built for those. The choices below were made by argument: only the chosen option was built, and none was timed.
 
 ## One volume
 

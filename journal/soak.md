@@ -188,7 +188,7 @@ Alone on those cores at 4080f1f9, it sent 4.4 ms late, and no request failed in 
 The cores were saturated, and the round had written files for eight minutes. That is the likely cause, but it is not proved.
 
 **The restore** (`SEED=18255996962625087070`) was to a moment 80 ms before a crashed primary was suspected. It gave the state of 0.77 s earlier, which lacked an acknowledged write.
-It reported that time, but counted no version as passed over or undated. This fits the limit that [the manual](../docs/archive.md#restoring) states: the next primary dates
+It reported that time, but counted no version as passed over or undated. This fits the limit that [the manual](../docs/backups.md#restoring) states: the next primary dates
 the last cuts by their arrival. But the test allows 100 ms for that, and the round trip was 4 ms. A second run (`SEED=15499563857579821728`) gave a state 0.62 s too old,
 for a moment 50 ms before the primary lost power.
 

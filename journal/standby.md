@@ -4,7 +4,7 @@
 after planned moves as well as faults. On a cold mount a write of Quaystall's cost 1,030 µs against 340, all of it in misses of the page cache. Filling
 the cache during the stop [had been tried](handover.md#a-cold-primary-and-a-backlog-that-never-cleared): it lengthens the stop by as much as it fills.
 
-So the mount is made beforehand. [docs/moves.md](../docs/moves.md#standbys) says what an operator sees, and the comment of `capture.Standby` how it works.
+So the mount is made beforehand. [docs/reference/placement.md](../docs/reference/placement.md#standbys) says what an operator sees, and the comment of `capture.Standby` how it works.
 
 ## Keeping a mount right with nobody in it
 

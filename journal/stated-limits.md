@@ -23,7 +23,7 @@ The other arguments were checked by reading the code, and by the tests below. Do
 
 | Entry | Why | The test that now asserts it |
 |---|---|---|
-| More than f disks go back, or a false word to `recover`, `--force` or `node vouch` | No disk within reach has the write. | Those in [the fault model](../docs/fault-model.md) |
+| More than f disks go back, or a false word to `recover`, `--force` or `node vouch` | No disk within reach has the write. | Those in [the fault model](../docs/guarantees.md#what-driftwell-survives) |
 | `logs` shows a piece of a secret, or a short or encoded one; `exec` masks none | A bare app's output is not masked at all. The routes for logs and for `exec` admit the same callers, and no token is read-only. | `TestOnlyTheRestOfACutSecretIsMaskedIfItBeginsAsAWord`, `TestAnEncodedOrVeryShortSecretIsLoggedAsTheAppPrintsIt` |
 | A forgotten revocation | The whole catalog must go back unannounced, which is more than f disks. Half of the nodes must then vouch for a token, so the revocation holds unless those that saved it have lost it too, or joined after the snapshot and are out of reach. | `TestATokenWhoseRevocationEveryDiskHasLostWorksUntilItIsRevokedAgain` |
 | `--at now` for a lost cluster | All 2f+1 members are lost. The command prints the time, and that later writes may be missing. | `TestNowGivesALostClustersLastStoredStateAndSaysSo` |

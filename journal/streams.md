@@ -1,7 +1,7 @@
 # Streams
 
 Of 30 popular self-hosted apps, at least 17 have code for WebSockets or server-sent events, and those got 501. The rule for
-answers (I2) extends to them: a byte leaves once a cut that began after it was read has committed. [docs/streams.md](../docs/streams.md)
+answers (I2) extends to them: a byte leaves once a cut that began after it was read has committed. [docs/reference/connections.md](../docs/reference/connections.md)
 has the behaviour. This page has the choices. Only those with numbers were built both ways.
 
 ## The gate

@@ -1,6 +1,6 @@
 # Tenants who do not trust each other
 
-[docs/security.md](../docs/security.md) says what holds. Figures are from one virtual machine with 8 cores and hybrid cgroups.
+[docs/reference/security.md](../docs/reference/security.md) says what holds. Figures are from one virtual machine with 8 cores and hybrid cgroups.
 
 ## Who may call what
 
@@ -55,7 +55,7 @@ namespace, which is the fallback working. The mount's `ENOSPC` works on both. No
 
 ## A tenant's share of a node
 
-Each container had limits, and nothing bounded their sum. [docs/security.md](../docs/security.md#a-tenants-share-of-a-node) has the rules. The figures here are from a shared machine with 32 cores and hybrid cgroups.
+Each container had limits, and nothing bounded their sum. [docs/reference/security.md](../docs/reference/security.md#a-tenants-share-of-a-node) has the rules. The figures here are from a shared machine with 32 cores and hybrid cgroups.
 The files of v2's controllers are read by the same code, but no machine with them was at hand.
 
 **Memory.** A control group for each tenant keeps the kernel's search for a victim within the tenant that ran out. Several tenants can still fill the group above them, and there the kernel takes the largest process.

@@ -1,6 +1,6 @@
 # A lease on two clocks
 
-The rule is in `internal/endorse/lease.go`, its messages are in `internal/lease`, and [docs/leases.md](../docs/leases.md) is for operators.
+The rule is in `internal/endorse/lease.go`, its messages are in `internal/lease`, and [docs/guarantees.md](../docs/guarantees.md#leases) is for operators.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Limits that weakened a promise at 5eba9b2
 
-The numbers with a P are those of [the list of promises](../docs/promises.md). This is how the limits stood at eb61d048.
+The numbers with a P are those of [the list of promises](../test/promises/promises.md). This is how the limits stood at eb61d048.
 
 The last column says where each stands, as judged by somebody who wrote none of the fixes. The commit is the first in which `git log -S` finds the words in README.md or `docs/`. **After a finding** means that the limit was written down
 because a failing run, an attack or a review had shown the defect, and in place of a fix. The design itself allows only these limits: data outside `state`,

@@ -2,7 +2,7 @@
 
 **State: on by default.** It takes a write's excess from 9.4 / 30 ms (p50 / p99) to 6.5 / 19. That misses
 the targets of 4 and 13. Reads wait as long as without it, and the node's CPU is the same. `DRIFTWELL_WRITE_LOG` in a node's
-environment sets [its mode](../docs/kernels.md#the-write-log), as does the flag `--write-log`.
+environment sets [its mode](../docs/reference/nodes.md#the-write-log), as does the flag `--write-log`.
 
 **Problem.** At 6,000 requests/s a write waited 12 ms beyond the network at the median, and 31 at p99.
 [Tuning](write-path.md) had stalled, because the gate was shut for half of the time: a cut must flush every written

@@ -153,7 +153,7 @@ func newDeleteCommand() *cobra.Command {
 		"This erases every copy of %s, with any instances, but not its archive. `driftwell backup` keeps one.")
 	// Off by default, since members that are cut off may then serve until they hear of the deletion. Use it for a service that cannot
 	// confirm, as when its disks are full and it must go to make room. No gain was measured. journal/tenants.md mentions that use, and
-	// no entry covers the rest: see docs/cli.md.
+	// no entry covers the rest: see docs/reference/cli.md.
 	force := cmd.Flags().Bool("force", false,
 		"delete even if the service's members do not confirm that they have stopped, or its archive lacks writes")
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {

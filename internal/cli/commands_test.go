@@ -23,11 +23,11 @@ func eachCommand(parent *cobra.Command, visit func(cmd *cobra.Command, words []s
 }
 
 func TestEveryCommandIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../docs/cli.md")
+	page, err := os.ReadFile("../../docs/reference/cli.md")
 	testkit.Check(t, err)
 	eachCommand(newRootCommand(), func(_ *cobra.Command, words []string) {
 		if name := strings.Join(words, " "); !regexp.MustCompile("`" + name + "[ `]").Match(page) {
-			t.Errorf("docs/cli.md lacks %s", name)
+			t.Errorf("docs/reference/cli.md lacks %s", name)
 		}
 	})
 }

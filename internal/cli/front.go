@@ -35,7 +35,7 @@ func (f *frontFlags) register(cmd *cobra.Command, config *node.Config) {
 	// to end TLS. No gain was measured. See journal/https-and-dns.md.
 	flags.StringVar(&config.HTTPS.Listen, "https", "", "an `address` on which to listen for clients with HTTPS, such as :443")
 	// Off by default, since it needs --https. Turn it on so that no service is served over plain HTTP. No gain was measured, and no
-	// journal entry covers it: see docs/https-and-dns.md.
+	// journal entry covers it: see docs/reference/nodes.md.
 	flags.BoolVar(&config.HTTPS.Only, "https-only", false, "redirect plain HTTP to HTTPS")
 	flags.StringVar(&config.HTTPS.CertificatesDir, "https-certificates", "", "a `directory` of your own certificates, as NAME.crt and NAME.key")
 	// Off by default, since it agrees to an authority's terms for the operator. It gets and renews certificates unattended, so turn it

@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// thrashInterval is the time between two checks of a group.
 	thrashInterval = 2 * time.Second
 	// A group thrashes if under 1/leastCachePart of its limit is left for cached files
 	// at two checks in a row, and between them it has read more again than would fit there.

@@ -117,9 +117,9 @@ func (p place) mappingSchema(meanings map[string]string) object {
 	return schema
 }
 
-// documentedKeys returns what the tables of docs/spec.md say of each key.
+// documentedKeys returns what the tables of docs/reference/spec.md say of each key.
 func documentedKeys(t *testing.T) map[string]string {
-	page, err := os.ReadFile("../../docs/spec.md")
+	page, err := os.ReadFile("../../docs/reference/spec.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -152,7 +152,7 @@ func TestTheSchemaIsInStepWithTheParserAndTheReference(t *testing.T) {
 	schema := place{document: func(value any) any { return value }}.mappingSchema(documentedKeys(t))
 	schema["$schema"], schema["title"] = "http://json-schema.org/draft-07/schema#", "A Driftwell service"
 	if keys := undocumented("", schema); keys != nil {
-		t.Errorf("these keys need a row in a table of docs/spec.md: %q", slices.Sorted(slices.Values(keys)))
+		t.Errorf("these keys need a row in a table of docs/reference/spec.md: %q", slices.Sorted(slices.Values(keys)))
 	}
 	var text strings.Builder
 	encoder := json.NewEncoder(&text)

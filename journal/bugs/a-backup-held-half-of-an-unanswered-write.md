@@ -28,5 +28,5 @@ Every backup took two seconds longer, and by reading, one of a busy service woul
 No wait can do better. Take two apps that have made the same calls and given the same answers. One is done, and the other will write a second half just after the backup has been taken, however late that is.
 Nothing outside them differs until then, so both backups have the same bytes and the same verdict. Either that is wrong for one, or every backup of every app is refused or warned of, which would tell nobody anything.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestASnapshotStopsWaitingForAnUnansweredWriteThatGoesOnForLongAndSaysSo`, `TestASnapshotHoldsWhatACrashWouldLeaveOfUnseenWork`.

@@ -25,5 +25,5 @@ The copy now pauses once more after them (`TestASnapshotPausesAgainOnceALongWrit
 A backup must have B (P62). It can therefore only hold the half, or not be made. To refuse would leave a service whose clients always have a long poll open on a write route with no backup, and would let any such client prevent them all.
 The version that it holds is committed, and is what the app would start from after a failover. `TestASnapshotHoldsNoPartOfAWriteThatNeverEnds` is an expected failure.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestASnapshotBesideAWriteThatNeverEndsHasAllThatCommittedAndSaysSo`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a member that stayed down was replaced, and each of these came back in time.
 
-**Fix.** A member that keeps failing, has a very slow disk or holds the log back is [unfit](../../docs/moves.md#a-member-that-is-unfit), and is replaced as in a drain.
+**Fix.** A member that keeps failing, has a very slow disk or holds the log back is [unfit](../../docs/reference/placement.md#a-member-that-is-unfit), and is replaced as in a drain.
 Taking a failed read for damage was rejected: a disk that is away for a moment would condemn a sound copy, which at f = 0 is the only one.
 
 **Cost.** The leader of a service that is awake asks each member for a report every 5 s.

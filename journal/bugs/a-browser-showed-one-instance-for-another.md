@@ -3,7 +3,7 @@
 **How it showed.** With `instances: {key: header X-Room}` at `linearizable`, a page in Chromium asked for room `bob`'s document and got room `ada`'s, with 200.
 It appended to that text and saved it, which overwrote `bob`'s. That took no fault, and came in 2 of 2 runs. With `Vary: X-Room` from the app it did not.
 
-**Promise.** Each [instance](../../docs/instances.md) keeps a service's promises with an unmodified app, so a linearizable read shows that instance's writes (P16, P170).
+**Promise.** Each [instance](../../docs/reference/instances.md) keeps a service's promises with an unmodified app, so a linearizable read shows that instance's writes (P16, P170).
 
 **Found by.** An independent test of clients and connectors at 60fc4d91, on real processes.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `curl -L` with an `Idempotency-Key` gave up after 20 redirects, though its write had run. Without the key it got 200 after three.
 
-**Promise.** A client may keep its key through up to 20 redirects between write routes (P211). Each request here differs from the one before it, which is all that [the page](../../docs/http.md#redirects) demands.
+**Promise.** A client may keep its key through up to 20 redirects between write routes (P211). Each request here differs from the one before it, which is all that [the page](../../docs/reference/http.md#redirects) demands.
 
 **Found by.** An independent test of clients and first steps at 0b975d79, on real processes.
 

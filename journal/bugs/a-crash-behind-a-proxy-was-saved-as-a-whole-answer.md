@@ -4,7 +4,7 @@
 So it was for 5 of 5 writes in each of two runs. Sent straight to the app, all five got 409 `in-doubt`.
 nginx would complete such a response without Driftwell too. But here the container that Driftwell watches has died, and the half is saved for every retry.
 
-**Promise.** A response that was cut short never looks whole (P75). [The fault model](../../docs/fault-model.md) excuses a connection that a living process closes, but offers `require_framing` as the cure, and that was on.
+**Promise.** A response that was cut short never looks whole (P75). [The fault model](../../docs/guarantees.md#what-driftwell-survives) excuses a connection that a living process closes, but offers `require_framing` as the cure, and that was on.
 
 **Found by.** An independent test of clients and connectors at 60fc4d91, on real processes.
 

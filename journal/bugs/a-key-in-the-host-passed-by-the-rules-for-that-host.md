@@ -3,7 +3,7 @@
 **How it showed.** A `GET` that the spec lists under `writes` ran twice with one `Idempotency-Key`. A request for a host that `forward` leads to port 9000 was answered by port 8080.
 That took no fault, and came in 2 of 2 runs. The deploy gave no warning. With the key in a header, the same rules held.
 
-**Promise.** A retry takes effect at most once (P24). A request gets [the stricter treatment](../../docs/spec.md#reads-and-writes) if a pattern spells its host in another way, though a key is not among the spellings listed there.
+**Promise.** A retry takes effect at most once (P24). A request gets [the stricter treatment](../../docs/reference/spec.md#reads-and-writes) if a pattern spells its host in another way, though a key is not among the spellings listed there.
 A request at the bare host names no key, so the rules as written can apply to no request at all.
 
 **Found by.** An independent test of clients and connectors at 60fc4d91, on real processes.

@@ -20,5 +20,5 @@ To count every killing in a container [was tried](a-killed-workers-answer-looked
 
 **Tests.** `TestAProgramThatIsKilledCountsThoughItsServerReadsAndClosesLast`, `TestAScriptThatOutlivesItsLastWriterAndExitsSpoilsNoAnswer`. Expected to fail: `TestAProgramThatIsKilledCountsThoughItsServerRelaysItsOutput`.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestAProgramThatIsKilledGoesUnnoticedIfItsServerRelaysItsOutput`.

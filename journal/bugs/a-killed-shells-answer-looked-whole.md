@@ -29,5 +29,5 @@ Expected to fail: `TestAShellThatIsKilledCountsThoughItsLivingChildEndsTheConnec
 The notes were also run by hand, outside a container, against uWSGI, a forking server in Python, and `dash` as under inetd.
 All 302 killings of the first two kinds were missed before, and none afterwards. None of 2,400 whole answers was doubted, of pages that kill helpers, break pipes, run `timeout` or leave threads behind.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestAShellThatIsKilledGoesUnnoticedIfItsLivingChildEndsTheConnection`.

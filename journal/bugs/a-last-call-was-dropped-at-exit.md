@@ -3,7 +3,7 @@
 **How it showed.** At SIGTERM an app sent 100 bytes to another service's port, closed the connection and exited 0. The other app got no byte, in two moves, a restart, a deploy and a stop.
 The sender's own note that it had sent them was saved each time. With sites 2 ms apart, two of five were lost. If the app waits a second before it exits, all arrive.
 
-**Promise.** [The page on ports](../../docs/ports.md#what-is-promised) lets an app exit straight after a call "that it makes and closes after its stop signal". It also says that a reset follows the bytes that were sent before it (P151).
+**Promise.** [The page on ports](../../docs/reference/connections.md#what-is-promised) lets an app exit straight after a call "that it makes and closes after its stop signal". It also says that a reset follows the bytes that were sent before it (P151).
 
 **Found by.** An independent test of clients and first steps at 0b975d79, on real processes.
 

@@ -47,5 +47,5 @@ they began to wait for a quorum at the very commit at which the lead was offered
 The new messages also change what each seed of the simulation does. So those in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs.
 The review undid each of those six fixes in turn, and a scripted test failed every time.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen`.

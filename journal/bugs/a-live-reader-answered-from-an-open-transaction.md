@@ -16,5 +16,5 @@ Each makes the same calls as a sound app that keeps an unused file, watch or loc
 
 **Tests.** `TestALiveReaderDoesNotAnswerFromATransactionThatItLeftOpen`, which is expected to fail.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestATransactionThatIsLeftOpenMisleadsALiveReaderButNoSnapshot`.

@@ -24,5 +24,5 @@ For those 20 s the files, the locks, the port, `health` and the processes are th
 A second review agrees, on one condition: the proof is about what the mount, the port and `health` show. Putting each read to the primary too would tell the two apart, and that is `readers: none`.
 The test's own app writes with no lock, so barring all such apps would pass it. That is a choice, and the last sentence above is what shows that no rule closes the class.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestAJobThatBeginsDuringAWriteMisleadsALiveReaderButNoSnapshot`.

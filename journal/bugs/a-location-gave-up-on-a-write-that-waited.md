@@ -18,7 +18,7 @@ have answered, and one must be in touch with the catalog. Otherwise the answer i
 
 **What is left.** If the catalog has lost the holders' records, and no node that can be reached has them either, the first way remains: `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
 By reasoning, those nodes then see just what they would if the write had run and its key were forgotten. It would take a `Location` that names its holders or its date,
-and so differs for a retry, or a 503 without end for every write whose key is forgotten. Each breaks a promise of [queued-writes.md](../../docs/queued-writes.md).
+and so differs for a retry, or a 503 without end for every write whose key is forgotten. Each breaks a promise of [queued-writes.md](../../docs/reference/queued-writes.md).
 
 **An attempt.** The `Location` named the node that had accepted the write, and a search was complete only if that node had answered. Given that name, the test passed. It was not kept, for three reasons, each of which a trial showed.
 

@@ -34,5 +34,5 @@ It found that the wait lengthened the time in which [a starting node passed for 
 By reading: both can exit if each reaches the other before either has ended, as when two machines start together behind one address, or the catalog's entry changes hands during a question.
 Another left three idle nodes to ask at their own addresses for 45 s, with one of them cut off for half of that. None exited, and none logged a line about it. It only read the case of a load balancer.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestAMachineThatIsCutOffServesBesideItsCopyUntilItHearsOfIt`.

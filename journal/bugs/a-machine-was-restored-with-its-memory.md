@@ -35,7 +35,7 @@ Expected to fail: `TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing`, `Te
 It found that [the queue still trusted the boot clock](a-write-ran-again-after-a-clock-had-missed-time.md) after the node had started again.
 
 **Review.** An independent review read the pongs' numbers for a false alarm from a restart of either side, overlapping sessions, a restored peer, or one of 5eba9b2, and found none.
-A node that lies can end every peer that dials it, until it is revoked. Nodes are [trusted](../../docs/security.md) until then. The review also made a voter [stop its group](a-copy-kept-answering-from-a-history-that-its-voters-had-lost.md) when the leader contradicts what it has committed.
+A node that lies can end every peer that dials it, until it is revoked. Nodes are [trusted](../../docs/reference/security.md) until then. The review also made a voter [stop its group](a-copy-kept-answering-from-a-history-that-its-voters-had-lost.md) when the leader contradicts what it has committed.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop`, `TestFormerMembersWhoseMemoryIsRestoredUnannouncedKeepTheirWrites`.

@@ -16,4 +16,4 @@
 **Tests.** `TestAReadThatNamesAnotherMethodIsAWrite`, `TestAPortCannotNameAnotherHost`.
 
 **Review.** An independent review found that PHP also reads `.method`, and the name after spaces or before NUL, as `_method`. Those now count. It read Rack and Symfony, which heed a form's `_method` only in a `POST`.
-So that needs a spec which calls a `POST` a read, at a path that also has a write. The write could then run twice or be lost, like [any that is called a read](../../docs/spec.md#reads-and-writes).
+So that needs a spec which calls a `POST` a read, at a path that also has a write. The write could then run twice or be lost, like [any that is called a read](../../docs/reference/spec.md#reads-and-writes).

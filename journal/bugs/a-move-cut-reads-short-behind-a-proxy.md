@@ -3,7 +3,7 @@
 **How it showed.** In four moves, 32 linearizable reads got 200 with a `Content-Length` and only a part of their body, in each of two runs. That is every read that was running.
 Long polls got the proxy's 502 as the app's own response, 2 and 4 times. Clients that went straight to the app saw neither.
 
-**Promise.** A response that was cut short never looks whole (P75). A move [runs polls again](../../docs/streams.md#long-polls) at the new primary. A request is delayed or refused, and never answered wrongly.
+**Promise.** A response that was cut short never looks whole (P75). A move [runs polls again](../../docs/reference/connections.md#long-polls) at the new primary. A request is delayed or refused, and never answered wrongly.
 
 **Found by.** An independent test of clients and connectors at 60fc4d91, on real processes.
 

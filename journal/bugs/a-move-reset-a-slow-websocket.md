@@ -2,7 +2,7 @@
 
 **How it showed.** At a move, 3 of 3 slow clients that sent a ping every second got 62 to 75 of 100 committed messages, and then a reset with no close frame. Without the pings, all three got every message and 1012.
 
-**Promise.** A move [sends what has committed](../../docs/streams.md#what-is-promised), and closes a WebSocket with 1012, between frames (P39).
+**Promise.** A move [sends what has committed](../../docs/reference/connections.md#what-is-promised), and closes a WebSocket with 1012, between frames (P39).
 
 **Found by.** An independent test of clients and connectors at 60fc4d91, on real processes.
 

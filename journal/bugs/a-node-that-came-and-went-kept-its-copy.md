@@ -6,7 +6,7 @@
 
 **Cause.** A copy is replaced after a minute away, and only crashes were counted.
 
-**Fix.** A member is [unfit](../../docs/moves.md#a-member-that-is-unfit) after five outages in quick succession. At most f are at once, since the fault may be the primary's.
+**Fix.** A member is [unfit](../../docs/reference/placement.md#a-member-that-is-unfit) after five outages in quick succession. At most f are at once, since the fault may be the primary's.
 
 **Cost.** A copy is made elsewhere, and the node is passed over for ten minutes.
 

@@ -4,7 +4,7 @@
 That came in 4 of 4 runs, and the old primary went on acknowledging for under a second. In 2 of 2 runs with a value that it did not hold already, the connection was reset with no reply.
 Isolation alone, and a pause alone, did not show it in one run each.
 
-**Promise.** "A write there is never acknowledged" ([Databases](../../docs/databases.md#what-hold-sync-gives-up)). That page gives up only the freshness of reads.
+**Promise.** "A write there is never acknowledged" ([Databases](../../docs/reference/connections.md#what-hold-sync-gives-up)). That page gives up only the freshness of reads.
 
 **Found by.** An independent test of clients and connectors at 60fc4d91, on real processes.
 

@@ -14,5 +14,5 @@ Waiting for more nodes does not help, since all may be wiped.
 
 **Tests.** `TestATokenStaysRevokedThoughAllWhoKnewOfThatAreWiped`, an expected failure.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestATokenWhoseRevocationEveryDiskHasLostWorksUntilItIsRevokedAgain`.

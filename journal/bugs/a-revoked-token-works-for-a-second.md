@@ -9,7 +9,7 @@
 3. Revoke the tenant's token through `a`.
 4. At once, use it through `c`.
 
-With only the first cut, all six were refused. [The page](../../docs/security.md#tenants) says that no live node admits the token once the command returns. It excepts a node that is cut off from its peers, but `c` still reaches the primary.
+With only the first cut, all six were refused. [The page](../../docs/reference/security.md#tenants) says that no live node admits the token once the command returns. It excepts a node that is cut off from its peers, but `c` still reaches the primary.
 
 **Cause:** `editTenant` tells only the nodes that it reaches itself, and succeeds with a majority. `c` learns of it from `b` a little later.
 

@@ -3,7 +3,7 @@
 **How it showed.** A client sent 400 kB to a public port, saw every byte acknowledged, and closed. The app began to read 110 s later, and got 130 kB and a reset, for each of three uploads.
 If the client only half-closes and keeps its socket, the app gets it all, with a clean end. It also does if it reads after 15 s.
 
-**Promise.** [The bounds of ports](../../docs/ports.md#bounds) say that unread bytes wait "for as long as it takes", and that connections are reset only if the node runs short of memory.
+**Promise.** [The bounds of ports](../../docs/reference/connections.md#bounds) say that unread bytes wait "for as long as it takes", and that connections are reset only if the node runs short of memory.
 
 **Found by.** An independent test of clients and first steps at 0b975d79, on real processes.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The S3 client decodes any response in memory, and listings had no bound.
 
-**Fix.** [Bounds](../../docs/input-bounds.md) on each response and listing. Surveys and pruning take segments a page at a time. Only the command reads registries, and never a node.
+**Fix.** [Bounds](../../test/input-bounds.md) on each response and listing. Surveys and pruning take segments a page at a time. Only the command reads registries, and never a node.
 
 **Test.** `TestAHugeResponseFromATenantsStoreIsRefused`, `TestAnEndlessListingIsRefused`.
 

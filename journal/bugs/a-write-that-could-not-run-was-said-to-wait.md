@@ -14,4 +14,4 @@
 
 **Review.** An independent review read this for a write that could still run. Nothing changes unless the keys are shorter than when it was accepted, the ledger is asked once more first, and with every node asked no later date can come but from the client.
 A client's retry after the early expiry ran once, at the same holders and at others, and also when the keys had been made long again. After one at others the first copy was still listed as expired.
-A retry that waits at other holders from before the deploy was not tried. It could take on the expiry, as [shorter keys allow](../../docs/queued-writes.md#expiry).
+A retry that waits at other holders from before the deploy was not tried. It could take on the expiry, as [shorter keys allow](../../docs/reference/queued-writes.md#expiry).

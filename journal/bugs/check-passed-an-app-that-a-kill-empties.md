@@ -3,7 +3,7 @@
 **How it showed.** `check` said "Does it survive kill -9? Yes", called the app safe to replicate, and exited 0. The first failover under 16 writers then erased 28 of 31 acknowledged notes, in each of two runs.
 With samples that have no login, it fails the same app.
 
-**Promise.** `check` exits 1 if anything that the spec relies on fails or is untested (P268). [Its page](../../docs/check.md) advises a login and `--import`, and says that times are ignored.
+**Promise.** `check` exits 1 if anything that the spec relies on fails or is untested (P268). [Its page](../../docs/reference/check.md) advises a login and `--import`, and says that times are ignored.
 
 **Found by.** An independent test of clients and first steps at 0b975d79, on real processes.
 

@@ -22,5 +22,5 @@ Such a quorum gets the same messages as when the catalog and all other nodes are
 **Tests.** `TestAMemberHearsFromItsPeersThatItsIncarnationHasEnded`, `TestAMemberThatMissedItsEndStopsWithoutTheCatalog` and `TestAPeersOldRecordStopsNothing`.
 `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery` is expected to fail.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestAQuorumThatIsCutOffServesBesideItsRecoveryAndThenSetsItsWritesAside`.

@@ -26,7 +26,7 @@ It is now kept, and offered to `recover`, until the new log reaches the configur
 The tests of pruning, of the bound and of the drain each fail without their code. What cannot be fixed has `TestADeletionErasesQueuedWritesBesideASectorThatStillFails`, an expected failure.
 A second review read the rule for when a log has caught up, with each way in which a member stops counting as lost, and found nothing.
 
-**Later.** That the sector is kept is an assumption of [the fault model](../../docs/fault-model.md). [The proof does not cover the rest of the log](../assumptions.md), so that expected failure stays.
+**Later.** That the sector is kept is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives). [The proof does not cover the rest of the log](../assumptions.md), so that expected failure stays.
 Plain tests show what Driftwell does then: `TestADeletionLeavesQueuedWritesOnlyInALogWhoseSectorStillFails`.
 
 **Two cures were built for what remains.** Each made its expected failure pass, and broke no other test of the queue. Neither was kept.

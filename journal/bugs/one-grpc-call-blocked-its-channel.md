@@ -6,7 +6,7 @@
 
 **Cause.** One stream could take its connection's whole window, and a connection could have 250 streams.
 
-**Fix.** A stream gets a 64th of the window, and a connection may have 1,000 streams. Past those [bounds](../../docs/streams.md#bounds) a channel still waits.
+**Fix.** A stream gets a 64th of the window, and a connection may have 1,000 streams. Past those [bounds](../../docs/reference/connections.md#bounds) a channel still waits.
 
 **Cost.** A stream's window fell from 1 MiB to 512 KiB, which halves one upload's best rate over a long link. A connection may hold 32 MiB unread.
 

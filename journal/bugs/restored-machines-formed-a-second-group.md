@@ -37,5 +37,5 @@ which after a rolling restart may be a later failover. A configuration that list
 **A test that was wrong.** In seed 685810779909 the simulation blamed the fork for a copy that a returning member had begun to replace before the groups met, because its own group's log no longer reached it, so the test now excuses such a member and demands more than f other copies.
 An independent review agreed, but found that the excuse also hid a planted loss at the fork in two of the six seeds that had caught it, so it now holds only if the fetch began before the member knew of the fork and with its log beyond its copy, which catches all six again.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestRestoringTheCatalogAndMostMachinesStartsASecondHistoryAndBothStop`.

@@ -28,5 +28,5 @@ A second review found that a process which was slow to die was counted at every 
 
 **Later.** A spec can say `require_framing: true`, and every such answer is then refused (`TestASpecCanRefuseAnswersWithoutALength`). It is not the default, since CGI servers give no other kind.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+**Later.** What remains is an assumption of [the fault model](../../docs/guarantees.md#what-driftwell-survives), and no longer an expected failure.
 Plain tests show what Driftwell does then: `TestAnAnswerWithoutALengthThatItsServerGivesUpPassesUnlessFramingIsRequired`.

@@ -11,7 +11,7 @@ import (
 	"github.com/driftwell/driftwell/test/load"
 )
 
-// The error codes of docs/http.md.
+// The error codes of docs/reference/http.md.
 const (
 	codeUnknown    = "outcome-unknown"
 	codeInDoubt    = "in-doubt"

@@ -1,4 +1,4 @@
-// Package deps_test holds the product's packages to the layers in ARCHITECTURE.md.
+// Package deps_test holds the product's packages to the layers in internal/README.md.
 package deps_test
 
 import (

@@ -1,5 +1,5 @@
 // Package docs_test holds the documents together: their links lead somewhere, each
-// can be found from the README, and the architecture names every package.
+// can be found from the README, and the list of packages is complete.
 package docs_test
 
 import (
@@ -85,7 +85,8 @@ func TestRelativeLinksResolve(t *testing.T) {
 
 func TestEveryPageIsInAnIndex(t *testing.T) {
 	all := documents(t)
-	for dir, index := range map[string]string{"docs": "README.md", "journal": "journal/README.md"} {
+	indexes := map[string]string{"docs": "README.md", "docs/reference": "README.md", "journal": "journal/README.md"}
+	for dir, index := range indexes {
 		for name := range all {
 			if path.Dir(name) == dir && name != index && !slices.Contains(all[index].links, name) {
 				t.Errorf("%s needs a link to %s", index, name)
@@ -96,7 +97,7 @@ func TestEveryPageIsInAnIndex(t *testing.T) {
 
 func TestEveryPackageIsOnTheMap(t *testing.T) {
 	const root = "../../internal"
-	page, err := os.ReadFile("../../ARCHITECTURE.md")
+	page, err := os.ReadFile(root + "/README.md")
 	testkit.Check(t, err)
 	testkit.Check(t, fs.WalkDir(os.DirFS(root), ".", func(dir string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() {
@@ -106,7 +107,7 @@ func TestEveryPackageIsOnTheMap(t *testing.T) {
 			return fs.SkipDir
 		}
 		if code, _ := filepath.Glob(filepath.Join(root, dir, "*.go")); len(code) > 0 && !bytes.Contains(page, []byte("`"+dir+"`")) {
-			t.Errorf("ARCHITECTURE.md lacks %s", dir)
+			t.Errorf("internal/README.md lacks %s", dir)
 		}
 		return nil
 	}))

@@ -244,7 +244,7 @@ func TestARevokedTokenStaysRevokedAfterTheCatalogIsRestored(t *testing.T) {
 	}
 }
 
-// These are the steps under "Rebuilding" in docs/catalog.md, with all that it says of the time after them.
+// These are the steps under "Rebuilding the catalog" in docs/disasters.md, and what it says follows them.
 func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	c, ctx := opsUp(t, "oslo"), t.Context()
@@ -300,7 +300,7 @@ func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 	})
 }
 
-// These are the steps under "Backing up" and "Restoring" in docs/catalog.md. Only rome knows of the later service.
+// These are the steps under "Restoring the catalog" in docs/disasters.md. Only rome knows of the later service.
 func TestTheCatalogIsRestoredAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	c, ctx := opsUp(t), t.Context()
@@ -329,7 +329,7 @@ func TestTheCatalogIsRestoredAsTheGuideSays(t *testing.T) {
 	c.Run("delete", earlier.Name, "--yes", "--force")
 }
 
-// This is the procedure in docs/catalog.md. A tenant has no leader to publish its record.
+// This is the procedure in docs/disasters.md. A tenant has no leader to publish its record.
 func TestTenantsOutliveARebuiltCatalog(t *testing.T) {
 	t.Parallel()
 	for name, rebuilt := range map[string]bool{"control": false, "rebuilt": true} {

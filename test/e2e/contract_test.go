@@ -171,7 +171,7 @@ func TestAKeyProtectsAWriteWhoseSpellingMakesItARead(t *testing.T) {
 	}
 }
 
-// docs/http.md: a request is tried for 20 seconds, and an attempt may take request_timeout beyond that.
+// docs/reference/http.md: a request is tried for 20 seconds, and an attempt may take request_timeout beyond that.
 func TestAWriteAtThePrimarysOwnGatewayKeepsItsDeadline(t *testing.T) {
 	t.Parallel()
 	for _, node := range []string{"lisbon-1", "london-1"} {

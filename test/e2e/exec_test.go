@@ -185,7 +185,7 @@ func TestACommandRunsLikeTheAppAndOnlyForItsOwner(t *testing.T) {
 	first.ends(125, "its container has ended")
 }
 
-// docs/exec.md: if the primary moves or is replaced by a deploy, the command is killed and exec exits with 125.
+// docs/deploying.md: if the primary moves or is replaced by a deploy, the command is killed and exec exits with 125.
 func TestADumpThatAMoveCutsShortDoesNotSucceed(t *testing.T) {
 	t.Parallel()
 	for name, changes := range map[string]rig.Spec{"no grace": {"stop_grace": "0s"}, "stop_grace": {"stop_grace": "5s"}} {

@@ -136,7 +136,7 @@ func TestATransactionThatIsLeftOpenMisleadsALiveReaderButNoSnapshot(t *testing.T
 			return
 		}
 	}
-	t.Error("no live reader was misled, so docs/fault-model.md is out of date")
+	t.Error("no live reader was misled, so docs/guarantees.md is out of date")
 }
 
 // tallyAgrees reports whether a reader shows each client the count that it has seen at the primary.

@@ -303,7 +303,7 @@ func TestAMemoFromASnapshotIsRefusedByAVoterThatHasHeardALaterRun(t *testing.T) 
 	s.expectNoID(s.backup)
 }
 
-// This is outside the fault model, and docs/fault-model.md says so. The test keeps that page true.
+// This is outside the fault model, and docs/guarantees.md says so. The test keeps that page true.
 func TestAnUnannouncedRestoreOfMemoryCanBringBackAMemo(t *testing.T) {
 	t.Parallel()
 	s := newNearScene(t, 1)

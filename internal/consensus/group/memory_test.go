@@ -76,7 +76,7 @@ func (c *cluster) expectNoLeaderWithout(written Position) {
 func (c *cluster) expectASecondHistory(written Position) *node {
 	n := c.leaderWithout(written)
 	if n == nil {
-		c.t.Fatal("no second history has begun, so docs/fault-model.md is out of date")
+		c.t.Fatal("no second history has begun, so docs/guarantees.md is out of date")
 	}
 	return n
 }

@@ -4,6 +4,7 @@ package placement
 // By a service's prices and patience it would never follow that user.
 
 const (
+	// lightBytes is the size of state below which an instance is light.
 	lightBytes = 256 << 20
 	// lightCopyPrice is the least that a copy costs, in seconds of waiting.
 	lightCopyPrice = 0.25

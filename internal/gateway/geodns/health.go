@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	// probeInterval and probeTimeout together bound how long a lost site stays in the answers.
 	probeInterval = time.Second
 	// probeTimeout allows for a new connection between continents, and a lost packet.
 	probeTimeout = 2 * time.Second

@@ -25,6 +25,7 @@ import (
 )
 
 const (
+	// flushDelay is how long a line waits in memory, and so how much of the log a crash can lose.
 	flushDelay = 500 * time.Millisecond
 	// maxWaitingBytes is how much is kept of what an app prints between two flushes. The oldest lines go first.
 	maxWaitingBytes = 2 << 20

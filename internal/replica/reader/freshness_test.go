@@ -130,7 +130,7 @@ func TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen(t *testin
 		}
 		time.Sleep(time.Hour)
 		if stopped = time.Hour; !answers(cutOff) {
-			t.Error("the copy has noticed the stop, so docs/fault-model.md is out of date")
+			t.Error("the copy has noticed the stop, so docs/guarantees.md is out of date")
 		}
 		if time.Sleep(time.Minute); answers(cutOff) {
 			t.Error("the copy answers beyond its bound, though its clocks run again")

@@ -1,4 +1,4 @@
-// Package rules judges the record of a run against the promises, which docs/promises.md numbers.
+// Package rules judges the record of a run against the promises, which test/promises/promises.md numbers.
 package rules
 
 import (

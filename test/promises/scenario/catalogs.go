@@ -31,7 +31,7 @@ func catalogScenarios() []Scenario {
 	}
 }
 
-// announceRestore restores the catalog as docs/catalog.md says.
+// announceRestore restores the catalog as docs/disasters.md says.
 func (s *Stage) announceRestore() error {
 	if err := s.RestoreCatalog(); err != nil {
 		return err
