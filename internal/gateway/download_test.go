@@ -213,7 +213,8 @@ func TestAResumedDownloadHasTheHeadOfItsBody(t *testing.T) {
 		{"Set-Cookie", "", false},
 		{"Set-Cookie", weak, false},
 		{"Set-Cookie", strong, true},
-		{"X-Request-Id", "", false},
+		{"X-Request-Id", "", true},
+		{"X-Runtime", "", true},
 		{"X-Request-Id", strong, true},
 		{"Content-Security-Policy", "", false},
 		{"Content-Security-Policy", strong, true},
@@ -230,6 +231,37 @@ func TestAResumedDownloadHasTheHeadOfItsBody(t *testing.T) {
 			w.set("a", inTurn(first, downloading("0123456789", io.EOF, head("21")...)))
 			defer func() {
 				if wentOn := recover() == nil; wentOn != c.goesOn {
+					t.Errorf("that the download went on is %v", wentOn)
+				}
+			}()
+			w.do(request("GET", "/export", ""))
+		})
+	}
+}
+
+func TestADownloadDoesNotGoOnWithAnotherRequestsIDInItsBody(t *testing.T) {
+	for name, c := range map[string]struct {
+		rest, encoding string
+		goesOn         bool
+	}{
+		"no ID":                     {rest: "456789", goesOn: true},
+		"its ID":                    {rest: "3-b..."},
+		"its ID, across the break":  {rest: "-b...."},
+		"a body that could hide it": {rest: "456789", encoding: "gzip"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			head := func(requestID string) []string {
+				if c.encoding == "" {
+					return []string{"X-Request-Id", requestID}
+				}
+				return []string{"X-Request-Id", requestID, "Content-Encoding", c.encoding}
+			}
+			w := newWorld(t)
+			first := downloading("0123", errors.New("the primary has moved"), head("3-a")...)
+			w.set("a", inTurn(first, downloading("0123"+c.rest, io.EOF, head("3-b")...)))
+			defer func() {
+				wentOn := recover() == nil
+				if wentOn != c.goesOn {
 					t.Errorf("that the download went on is %v", wentOn)
 				}
 			}()

@@ -68,7 +68,8 @@ func (v *clientRequest) copyResuming(client *streamClient, first *exchange.Answe
 		if max(before, statedLength(first)) > maxResumedBytes {
 			break
 		}
-		if err = v.resume(sent, first); sent.bytes == before { // The app may fail at the same place each time.
+		err = v.resume(sent, first)
+		if sent.bytes == before { // The app may fail at the same place each time.
 			break
 		}
 	}
@@ -86,6 +87,7 @@ func (v *clientRequest) resume(sent *sentPart, first *exchange.Answer) error {
 	if again.Stream != nil {
 		body = again.Stream
 	}
+	body = withoutEchoes(body, first.Header, again.Header)
 	if err := sent.skipIn(body); err != nil {
 		return err
 	}
@@ -118,25 +120,26 @@ func (v *clientRequest) mayContinue(first, again *exchange.Answer) bool {
 // aboutBody returns the app's fields that may describe a response's body. Any field may: a count, a cursor in a
 // cookie, or a nonce that the body repeats. An unchanged version proves nothing, since a read may be random. Only a
 // strong ETag says that two bodies are the same, and then the fields that are new in each response can be left out.
+// A request's ID is left out too if [withoutEchoes] can look for it.
 func aboutBody(a *exchange.Answer) http.Header {
 	header := make(http.Header, len(a.Header))
 	copyAppHeader(header, a.Header)
 	delete(header, "Date")
-	if strings.HasPrefix(header.Get("Etag"), `"`) {
-		maps.DeleteFunc(header, func(name string, _ []string) bool { return isNewInEachResponse(name) })
-	}
+	isSameBody, isSearchable := hasStrongETag(header), header["Content-Encoding"] == nil
+	maps.DeleteFunc(header, func(name string, _ []string) bool {
+		isNewEachTime := name == "Expires" || name == "Set-Cookie" || strings.Contains(name, "Content-Security-")
+		return isAboutServing(name) || isRequestID(name) && (isSameBody || isSearchable) || isNewEachTime && isSameBody
+	})
 	return header
 }
 
-func isNewInEachResponse(field string) bool {
+func hasStrongETag(h http.Header) bool { return strings.HasPrefix(h.Get("Etag"), `"`) }
+
+// isAboutServing reports whether a field tells of the server's time or load, and never of the body.
+func isAboutServing(field string) bool {
 	switch field {
-	case "Age", "Expires", "Server-Timing", "Set-Cookie", "Traceparent", "X-Response-Time", "X-Runtime":
+	case "Age", "Server-Timing", "X-Response-Time", "X-Runtime":
 		return true
 	}
-	for _, part := range [...]string{"Content-Security-", "Correlation-Id", "Ratelimit", "Request-Id", "Trace-Id"} {
-		if strings.Contains(field, part) {
-			return true
-		}
-	}
-	return false
+	return strings.Contains(field, "Ratelimit")
 }
