@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -31,8 +32,14 @@ func newPassing(t *testing.T, name string, limits Limits, next *Diverter) *Diver
 	limits.Proxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
 	limited := LimitClients(server, testkit.Must(net.Listen("tcp", "127.0.0.1:0")), limits)
 	listener := Divert(limited, server.TLSConfig.Clone(), Diversion{
-		HandshakeTimeout: time.Minute, Wants: func(string) bool { return false },
-		PassesOn: func(host string) bool { return next != nil && host == "far" },
+		HandshakeTimeout: time.Minute, Wants: func(host string) bool { return host == "raw" },
+		Serve: func(conn *tls.Conn, _ string) {
+			client, end := BeginRaw(conn), stream.Socket(conn)
+			sent, err := io.ReadAll(end)
+			_, _ = fmt.Fprintln(end, name, client, string(sent), err)
+			_, _ = end.CloseWrite(), end.Close()
+		},
+		PassesOn: func(host string) bool { return next != nil && (host == "far" || host == "raw") },
 		PassOn: func(conn stream.Conn, _ string, client netip.AddrPort) {
 			_ = stream.Join(t.Context(), conn, testkit.Must(next.Admit(client)))
 		},
@@ -66,6 +73,16 @@ func TestAConnectionThatIsPassedOnKeepsItsClientAndHowItEnds(t *testing.T) {
 			t.Errorf("%+v: the client read %q and %v", c, got, err)
 		}
 		_ = response.Body.Close()
+	}
+}
+
+func TestAConnectionToAnExposedPortIsPassedOnAndCanBeHalfClosed(t *testing.T) {
+	conn := dialAs(t, newPassing(t, "abroad", ample, newPassing(t, "home", ample, nil)), "raw")
+	testkit.Must(io.WriteString(conn, "PING"))
+	check(t, conn.CloseWrite())
+	got, err := io.ReadAll(conn)
+	if string(got) != "home 203.0.113.9 PING <nil>\n" || err != nil {
+		t.Errorf("the client read %q and %v", got, err)
 	}
 }
 
