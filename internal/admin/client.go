@@ -51,6 +51,8 @@ type Client struct {
 	surveyed  time.Time
 	// heard are the nodes that answered the last survey.
 	heard []id.Node
+	// wasVouched is set once most nodes have answered one, after which calls may have been made.
+	wasVouched bool
 }
 
 // NewClient returns a client, which connects when it is first used.

@@ -1,6 +1,9 @@
 package admin
 
-import "net/http"
+import (
+	"net/http"
+	"time"
+)
 
 // Transport returns where the client keeps its transport.
 func (c *Client) Transport() *http.RoundTripper { return &c.trust.Load().http.Transport }
@@ -16,3 +19,6 @@ func RoutesFor() (operator, owner, tenant, all []string) {
 }
 
 var RollWith = (*Client).rollWith
+
+// ForgetSurvey does what half a minute would.
+func (c *Client) ForgetSurvey() { c.surveyed = time.Time{} }

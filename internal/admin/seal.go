@@ -29,6 +29,9 @@ func describeSeal(seal catalog.Seal, sealed bool) Seal {
 
 func (s *Server) reportSeal(*http.Request) (Seal, error) {
 	seal := describeSeal(s.Catalog.Seal())
+	if !seal.Sealed {
+		seal = describeSeal(s.Catalog.RollCall())
+	}
 	seal.Unreachable = !s.Catalog.Connected()
 	return seal, nil
 }

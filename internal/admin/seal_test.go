@@ -228,3 +228,16 @@ func TestANodeThatCannotReachTheCatalogDeniesNoName(t *testing.T) {
 		t.Errorf("got %d %s", code, body)
 	}
 }
+
+func TestAnOperatorIsToldWhomARestartedCatalogWaitsFor(t *testing.T) {
+	f := start(t)
+	f.Nodes["c"].Kill()
+	f.Nodes["d"].Kill()
+	f.Etcd.Stop(0)
+	f.Etcd.Start(0)
+	await(t, "a report of the absent nodes", func() bool {
+		seal, err := f.client.CatalogSeal(t.Context())
+		namesBoth := slices.Equal(seal.Awaited, []id.Node{"c", "d"})
+		return err == nil && namesBoth && strings.Contains(seal.Problem, "restarted")
+	})
+}

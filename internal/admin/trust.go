@@ -114,12 +114,18 @@ func (c *Client) surveyRevocations(ctx context.Context, needsMost bool) error {
 		}
 	}
 	if needsMost && !areMost(heard, endpoints, config.Revoked) {
-		return unvouched(heard, endpoints)
+		return unvouched(heard, endpoints, c.wasVouched)
 	}
+	c.wasVouched = c.wasVouched || needsMost
 	return nil
 }
 
-func unvouched(heard []id.Node, endpoints []credentials.Endpoint) error {
+func unvouched(heard []id.Node, endpoints []credentials.Endpoint, hasBegun bool) error {
+	if hasBegun {
+		return errorf(Unavailable, "this command has stopped, and what it had sent may still take effect: of the %d "+
+			"nodes in its configuration only %v still answer, which is too few to rule out a machine that has been "+
+			"revoked. Try again, or add --trust NODE for a node that you know to be yours", len(endpoints), heard)
+	}
 	if len(endpoints) == 1 {
 		return errorf(Unavailable, "this command was not sent: its configuration lists only the node %s, and no other "+
 			"can say whether that machine has been revoked. Add more nodes to `endpoints`. If you know it to be yours, "+

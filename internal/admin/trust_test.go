@@ -182,3 +182,22 @@ func TestARevokedMachineIsNotBelievedThoughNoOtherAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandThatLosesMostNodesHalfWayDoesNotSayThatItWasNotSent(t *testing.T) {
+	f := start(t)
+	var told atomic.Int32
+	config := f.Config
+	config.KnowsRevocations = false
+	config.Endpoints = []credentials.Endpoint{
+		{Node: "x", Address: f.agreeable("x", &told)}, {Node: "y", Address: f.agreeable("y", &told)},
+	}
+	client := admin.NewClient(config)
+	defer client.Close()
+	_, _ = client.Recover(t.Context(), "shop", operator.Recovery{}) // Only the count matters.
+	config.Endpoints[1].Address = hangsUp(t)
+	client.ForgetSurvey()
+	_, err := client.Status(t.Context(), "shop")
+	if told.Load() != 1 || err == nil || !strings.Contains(err.Error(), "may still take effect") {
+		t.Errorf("after %d calls: %v", told.Load(), err)
+	}
+}

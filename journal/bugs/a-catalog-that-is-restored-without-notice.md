@@ -14,6 +14,8 @@ A deploy exits 4 until half of the nodes have saved its claims, so the two sets 
 It runs at any member's start, as no member can tell whether the others restarted too. A session first makes its member mark that start, so no node uses it unawares.
 At first a member marked its start only at its first write, and `sealed-rebuilt` then met a roll call after most nodes had been cut off. Members now mark it as soon as they have a leader.
 
+`driftwell nodes` at first showed no roll call, so the guide to a restore could end while new names were still refused. It now names the absent nodes (`TestAnOperatorIsToldWhomARestartedCatalogWaitsFor`).
+
 **Cost.** A first deploy from a minority of nodes exits 4. With half of the nodes down, a member's restart stops new names until more return or an operator waives it. Each session takes one more round trip, and each start one small write for up to every node. None was timed.
 
 **What remains.** A catalog that is found to have lost something is still sealed until all nodes have merged. An outside etcd marks no start. If most nodes go back with the catalog, nothing that answers knows more.

@@ -30,6 +30,9 @@ The majority is of the file and not of the cluster, since only the suspect could
 We thought of taking that record for whole wherever it is at hand, which would spare operators the flag in a disaster. A second operator's copy of the directory would then miss revocations, so it suffices only for a development
 cluster, and for a file of one node, where there is nobody else to ask. A tenant of a one-node cluster has neither, so its file says `trusted`.
 
+A command that runs for over half a minute asks again. If most nodes had gone by then, it said that it "was not sent", though it had been. It now says that it has stopped
+(`TestACommandThatLosesMostNodesHalfWayDoesNotSayThatItWasNotSent`).
+
 **What that leaves.** A file that says `trusted` believes its node after the cluster has grown and revoked it: the bytes that it receives are the same. So does a file of one node beside an authority whose copy did the revoking.
 
 **What it costs.** One more flag while most nodes are down. Each command opens a connection to every node in its file, and waits for the median one, where it used to wait for the third nearest. That was not timed.
