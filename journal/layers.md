@@ -70,4 +70,5 @@ All sixteen used the container that waited. The two slow runs were not traced. A
 ## What it misses
 
 - Beside a `state`, data under a litter's name, as in `/tmp`, stays behind at a new image with no refusal, unless it looks like a store's. The old layer keeps it.
-- A live reader's stores through `mmap` go unnoticed in a file of its layer that it rewrote at its start with the primary's bytes.
+- A live reader's stores through `mmap` go unnoticed in litter that it wrote at its start. Other files that it rewrote then are compared after each answer, and
+  if those come to over 1 MiB, snapshots stand in.

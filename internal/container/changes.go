@@ -27,8 +27,8 @@ type Change struct {
 	changedNanos int64
 }
 
-// IsEmpty reports whether the change has no bytes.
-func (c Change) IsEmpty() bool { return c.size == 0 }
+// Size is zero for a removal or a directory.
+func (c Change) Size() int64 { return c.size }
 
 // IsEmptyDir reports whether the change is a directory.
 func (c Change) IsEmptyDir() bool { return c.isDir }

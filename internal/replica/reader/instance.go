@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/layers"
 )
 
 const (
@@ -37,8 +38,10 @@ type instance struct {
 	setUpSawState bool
 	startedIn     time.Duration             // from running its app until that was healthy
 	madeAtStart   map[container.Change]bool // what a live reader had in memory when it became healthy
-	mount         *sharedMount
-	app           *app.App
+	// rewritten has the bytes of those files that are no litter.
+	rewritten map[container.Change]layers.Content
+	mount     *sharedMount
+	app       *app.App
 
 	elder *instance // whose mount it is to take over, until it has become current
 

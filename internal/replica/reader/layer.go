@@ -15,6 +15,9 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
+// maxRewrittenBytes bounds what a live reader's start may rewrite, since each answer waits while that is compared.
+const maxRewrittenBytes = 1 << 20
+
 // tamperings returns an error if the app has changed a file that it may not, since its start.
 func (in *instance) tamperings() error {
 	if err := judge(in.mount.Tamperings()); err != nil {
@@ -25,12 +28,26 @@ func (in *instance) tamperings() error {
 	for _, change := range changes {
 		// An overlay leaves the directory of a temporary file behind, and copies a lock file that is merely opened.
 		isBare := change.IsEmptyDir() && litter.Includes(change.Path) ||
-			change.IsEmpty() && layers.IsProcessFile(change.Path)
+			change.Size() == 0 && layers.IsProcessFile(change.Path)
 		if !isBare && !in.madeAtStart[change] {
 			return changedInMemory(in.fileOf(change))
 		}
 	}
+	for change, atStart := range in.rewritten { // A store through mmap changes no attribute of a file in memory.
+		now, failure := in.contentOf(change)
+		if failure != nil || now != atStart {
+			return changedInMemory(in.fileOf(change))
+		}
+	}
 	return err
+}
+
+func (in *instance) contentOf(change container.Change) (content layers.Content, _ error) {
+	failure := in.app.WithChanged(change, func(root *os.Root) (err error) {
+		content, err = layers.ContentAt(root, change.Path)
+		return err
+	})
+	return content, failure
 }
 
 func changedInMemory(file layers.File) error {
@@ -88,19 +105,23 @@ func WithoutRewrites(changes []capture.Tampering, own, committed *volume.View) [
 func (in *instance) settleInMemory(committed *volume.View) error {
 	litter := layout.LitterOf(in.launcher.Spec)
 	changes, err := in.changesInMemory()
-	in.madeAtStart = map[container.Change]bool{}
+	in.madeAtStart, in.rewritten = map[container.Change]bool{}, map[container.Change]layers.Content{}
+	var rewrittenBytes int64
 	for _, change := range changes {
 		in.madeAtStart[change] = true
 		if litter.Includes(change.Path) {
 			continue
 		}
-		var own layers.Content
-		failure := in.app.WithChanged(change, func(root *os.Root) (err error) {
-			own, err = layers.ContentAt(root, change.Path)
-			return err
-		})
+		own, failure := in.contentOf(change)
 		file := in.fileOf(change)
 		if failure != nil || change.Path == container.Unlisted || !hasContent(committed, file.InVolume(), own) {
+			return changedInMemory(file)
+		}
+		if change.Size() > 0 {
+			in.rewritten[change] = own
+		}
+		rewrittenBytes += change.Size()
+		if rewrittenBytes > maxRewrittenBytes {
 			return changedInMemory(file)
 		}
 	}

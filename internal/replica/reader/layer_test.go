@@ -104,6 +104,13 @@ func TestAReadersOwnCopyOfALogDoesNotHideThePrimarys(t *testing.T) {
 	})
 }
 
+func TestAReaderDoesNotAnswerOnceItHasStoredIntoAFileThatItsStartRewrote(t *testing.T) {
+	eachKindWithLayers(t, spec.Paths{"/data"}, []string{"SETTINGS=/etc/app.conf"}, func(g *rig, _ spec.Readers) {
+		g.wantInTheEnd("/file/etc/app.conf", 0, "settings")
+		g.wantRefusal("/store/etc/app.conf", 0, patience)
+	})
+}
+
 func TestAFileWithoutANameIsNoChange(t *testing.T) {
 	eachKindWithLayers(t, nil, []string{"NAMELESS=/tmp/heartbeat"}, func(g *rig, _ spec.Readers) {
 		before := testkit.Must(g.mount.ChangesSoFar())

@@ -6,6 +6,7 @@
 //	GET    /mark/PATH    adds a byte to the file, though it is a read
 //	GET    /touch/PATH   opens the file for writing, and adds nothing
 //	GET    /spool/PATH   writes the file and removes it
+//	GET    /store/PATH   changes the file's first byte through mmap
 //	GET    /pid          returns what tells this process from others
 //	POST   /crash        exits soon after its answer
 //
@@ -29,6 +30,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 )
 
@@ -63,6 +65,7 @@ func main() {
 	handle("GET /spool/{path...}", func(_ io.Writer, _ io.Reader, name string) error {
 		return errors.Join(save(name, "x", 0), os.Remove(name))
 	})
+	handle("GET /store/{path...}", store)
 	handle("GET /pid", func(w io.Writer, _ io.Reader, _ string) error { _, err := fmt.Fprint(w, self); return err })
 	handle("POST /crash", func(io.Writer, io.Reader, string) error {
 		time.AfterFunc(200*time.Millisecond, func() { os.Exit(1) })
@@ -97,6 +100,20 @@ func save(name, text string, flag int) error {
 	}
 	_, err = file.WriteString(text)
 	return errors.Join(err, file.Close())
+}
+
+// store reads the page first. A tmpfs then maps it writable, and sees no fault at which to change the file's times.
+func store(w io.Writer, _ io.Reader, name string) error {
+	file, err := os.OpenFile(name, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	page, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err == nil {
+		_, err = w.Write(page)
+		page[0]++
+	}
+	return errors.Join(err, syscall.Munmap(page), file.Close())
 }
 
 func show(w io.Writer, _ io.Reader, name string) error {
