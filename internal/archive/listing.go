@@ -23,7 +23,7 @@ const (
 	// maxHeld is for the segments and snapshots that one plan or survey keeps from all its listings.
 	maxHeld = 1 << 19
 	// maxSegments is what a timeline gets in four years.
-	maxSegments = 1 << 26
+	maxSegments, mostBytesPerSegment = 1 << 26, 160
 )
 
 // segmentsPerPage is also how many must come in order before a store is trusted to go on so. That takes several of
@@ -48,7 +48,14 @@ func (a Archive) visit(ctx context.Context, dir string, see func(backup.Listed) 
 func (a Archive) visitAfter(ctx context.Context, dir, after string, maxBytes int64, see func(backup.Listed) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	ctx, cancel = notify.WithStallTimeout(ctx, stallTimeout)
+	return a.visitForLong(ctx, dir, after, maxBytes, see)
+}
+
+// visitForLong leaves it to the caller to bound the time.
+func (a Archive) visitForLong(
+	ctx context.Context, dir, after string, maxBytes int64, see func(backup.Listed) bool,
+) error {
+	ctx, cancel := notify.WithStallTimeout(ctx, stallTimeout)
 	defer cancel()
 	advance := notify.Progress(ctx)
 	for listed, err := range a.Store.List(ctx, a.path(dir), after) {
@@ -103,6 +110,27 @@ func (t Timeline) eachPage(ctx context.Context, through id.Index, use func([]Seg
 	return errTooMany
 }
 
+// checkEnd fails if the store lists a later segment where a pager that has come to trust its order would not look.
+// Only a whole listing can show that.
+func (t Timeline) checkEnd(ctx context.Context, last id.Index) error {
+	const timeout = 6 * time.Hour
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	dir, earlier, isHidden := t.object("segments"), 0, false
+	err := t.visitForLong(ctx, dir, "", maxSegments*mostBytesPerSegment, func(l backup.Listed) bool {
+		s, ok := parseSegment(l)
+		if ok && s.Last <= last {
+			earlier++
+		}
+		isHidden = ok && s.Last > last && earlier >= segmentsPerPage
+		return !isHidden
+	})
+	if isHidden {
+		return fmt.Errorf("%s/%s: %w", t.Store, t.path(dir), errDisorder)
+	}
+	return err
+}
+
 // pager lists a timeline's segments, of which there may be millions. A page never ends between two segments that
 // begin at the same entry.
 type pager struct {
@@ -124,7 +152,6 @@ func (p *pager) next(ctx context.Context) ([]Segment, error) {
 // scan lists from the beginning, and keeps the newest segments that are wanted. It stops early only if a whole page
 // comes in order.
 func (p *pager) scan(ctx context.Context) ([]Segment, error) {
-	const mostBytesPerSegment = 160
 	var page []Segment
 	// Only the segments that begin after floor are kept, if hasFloor is set.
 	var floor id.Index

@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -103,4 +105,19 @@ func TestAStoreThatGivesUpItsOrderLateIsRefused(t *testing.T) {
 	if !errors.Is(err, errDisorder) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// A store that joins two ordered shards can list a timeline's end last, where a search for that end never comes.
+func TestAStoreThatListsTheNewestSegmentsLastGivesNoOldState(t *testing.T) {
+	const entries, hidden = segmentsPerPage, 5
+	names := segmentNames(entries)
+	store := &lister{names: slices.Concat(names[2*hidden:], names[:2*hidden])}
+	plan := Plan{Timeline: Timeline{Archive: Archive{Store: store}}, EndsAt: entries - hidden}
+	v := testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{}))
+	err := plan.Rebuild(t.Context(), v, func(int) {})
+	if !errors.Is(err, errDisorder) {
+		t.Errorf("got %v", err)
+	}
+	store.names = names // In order, they have only been stored since the plan was made.
+	testkit.Check(t, plan.Rebuild(t.Context(), v, func(int) {}), v.Close())
 }

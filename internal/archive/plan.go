@@ -23,6 +23,8 @@ type Plan struct {
 	// last entry. Retired says that this is the group's tombstone. Otherwise the caller must prove that it is the last.
 	EndsAt  id.Index
 	Retired bool
+	// IsEndConfirmed is for a caller that has had the timeline's primary say where it ends. That saves a whole listing.
+	IsEndConfirmed bool
 	// Proven is the last time, up to the one that was asked for, that needs no later entry as its proof.
 	Proven time.Time
 	// IsNewest is set if the archive has no later timeline of the name.

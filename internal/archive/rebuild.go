@@ -22,6 +22,13 @@ var ErrNoBase = errors.New("it has no base")
 // Rebuild takes a new volume to the plan's point. It tells fetched of each part of [Plan.Bytes], one call at a time.
 func (p Plan) Rebuild(ctx context.Context, v *volume.Volume, fetched func(bytes int)) error {
 	t := p.Timeline
+	restsOnListing := p.EndsAt != 0 && !p.Retired && !p.IsEndConfirmed
+	if restsOnListing {
+		err := t.checkEnd(ctx, p.EndsAt)
+		if err != nil {
+			return err
+		}
+	}
 	for _, s := range p.steps {
 		if name := s.timeline.snapshotObject(s.snapshot); s.snapshot.Kind != Start {
 			if err := t.read(ctx, name, fetched, func(r io.Reader) error { return ApplyLeap(r, v) }); err != nil {

@@ -54,6 +54,7 @@ func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.T
 	}
 	m := &Moment{Origin: o, Point: plan.Point, Plan: &plan, asked: at}
 	m.MayBeShort = plan.EndsAt != 0 && !plan.Retired && plan.Timeline.Name != flushed.Timeline
+	plan.IsEndConfirmed = err == nil && !m.MayBeShort
 	if m.Unproven, _ = errors.AsType[*archive.Unproven](err); m.Unproven != nil && !force {
 		return nil, fmt.Errorf("%w; `restore --force` takes the state of %s all the same%s",
 			err, archive.FormatTime(plan.Time), m.otherRiskOfForce(ctx))
