@@ -136,28 +136,28 @@ func (t Timeline) PutUnserved(ctx context.Context, base id.Index) error {
 	return t.putRecord(ctx, record{base, unserved}, nil)
 }
 
-// LateBase returns the entry of the timeline's first base, if that lies after an entry and is not its founder's.
-// Otherwise it returns zero. It fails with [ErrNoBase] while there is none.
-func (t Timeline) LateBase(ctx context.Context, after id.Index) (id.Index, error) {
+// LateBase returns the timeline's first base, if that lies after an entry and is not its founder's.
+// Otherwise it returns the zero Point. It fails with [ErrNoBase] while there is none.
+func (t Timeline) LateBase(ctx context.Context, after id.Index) (Point, error) {
 	snapshots, err := t.snapshots(ctx)
 	i := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Kind == Base })
 	if err != nil || i < 0 {
-		return 0, cmp.Or(err, ErrNoBase)
+		return Point{}, cmp.Or(err, ErrNoBase)
 	} else if snapshots[i].Index <= after {
-		return 0, nil
+		return Point{}, nil
 	}
 	b, err := t.Beginning(ctx)
 	if err != nil || b.First == 0 {
-		return 0, cmp.Or(err, ErrNoBase)
+		return Point{}, cmp.Or(err, ErrNoBase)
 	} else if !b.IsLate && snapshots[i].Index <= b.First {
-		return 0, nil
+		return Point{}, nil
 	}
 	all, err := t.records(ctx)
 	needsNone := func(r record) bool { return r.kind == joined || r.kind == resumed || r.kind == pruned && r.index != 0 }
 	if err != nil || slices.ContainsFunc(all, needsNone) {
-		return 0, err
+		return Point{}, err
 	}
-	return snapshots[i].Index, nil
+	return snapshots[i].Point, nil
 }
 
 // Beginning returns the zero Beginning if the timeline has none that is sound.

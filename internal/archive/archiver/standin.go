@@ -138,7 +138,7 @@ func (a *Archiver) standInIfNeeded(s *standIn) error {
 	switch late, err := timeline.LateBase(s.ctx, s.base.Index); {
 	case errors.Is(err, archive.ErrNoBase):
 		return ErrPending
-	case err != nil || late == 0:
+	case err != nil || late.Index == 0:
 		return err
 	default:
 		return a.storeStandIn(s, late)
@@ -146,26 +146,24 @@ func (a *Archiver) standInIfNeeded(s *standIn) error {
 }
 
 // storeStandIn stores the log from the pinned version to a later base, and then that version.
-func (a *Archiver) storeStandIn(s *standIn, later id.Index) error {
+func (a *Archiver) storeStandIn(s *standIn, later archive.Point) error {
 	a.mu.Lock()
 	applied := a.applied
 	a.mu.Unlock()
-	if applied < later {
+	if applied < later.Index {
 		return ErrPending
 	}
 	if _, err := s.timeline.Release(s.ctx, s.base.Release); err != nil {
 		return err
 	}
-	base := s.base
-	// A restore's copies are made while the incarnation that it replaces still serves.
-	for _, ending := range a.cfg.Record().Endings {
-		if ending.Incarnation < a.cfg.Service.Incarnation && ending.At.After(base.Time) {
-			base.Time = ending.At
-		}
+	base, err := a.dateStandIn(s.base, later)
+	if err != nil {
+		return err
 	}
 	log := &shipment{Archiver: a, ctx: s.ctx, End: archive.End{Through: base.Index}, timeline: s.timeline}
 	log.declared = s.release
-	if err := log.storeLog(later); err != nil || log.Through < later {
+	err = log.storeLog(later.Index)
+	if err != nil || log.Through < later.Index {
 		return err
 	}
 	if s.isUnserved {
@@ -184,4 +182,38 @@ func (a *Archiver) storeStandIn(s *standIn, later id.Index) error {
 	bytes, err := s.timeline.SaveSnapshot(s.ctx, base, s.leap, func() bool { return true })
 	a.uploadedBytes.Add(bytes)
 	return err
+}
+
+// dateStandIn gives a pinned version a time at which it was the service's state.
+func (a *Archiver) dateStandIn(base archive.Snapshot, later archive.Point) (archive.Snapshot, error) {
+	// The group may have gone on while the copy was on its way.
+	outdatedAt, err := a.nextStamp(base.Index, later)
+	if !outdatedAt.After(base.Time) {
+		base.Time = outdatedAt.Add(-time.Nanosecond)
+	}
+	// A restore's copies are made while the incarnation that it replaces still serves.
+	for _, ending := range a.cfg.Record().Endings {
+		if ending.Incarnation < a.cfg.Service.Incarnation && ending.At.After(base.Time) {
+			base.Time = ending.At
+		}
+	}
+	return base, err
+}
+
+// nextStamp returns the time of the first cut after an entry, or that of a later point if no cut precedes it.
+func (a *Archiver) nextStamp(after id.Index, later archive.Point) (time.Time, error) {
+	for after < later.Index {
+		entries, err := a.cfg.Entries(after+1, later.Index)
+		if err != nil || len(entries) == 0 {
+			return later.Time, err
+		}
+		for _, e := range entries {
+			point, isStamped := archive.StampOf(e)
+			if isStamped {
+				return point.Time, nil
+			}
+			after = e.Index
+		}
+	}
+	return later.Time, nil
 }

@@ -123,3 +123,38 @@ func TestAStandInGivesWayOnAFullDisk(t *testing.T) {
 	next.Relieve()
 	testkit.Await(t, "it is given up", func() bool { return !r.look(next) })
 }
+
+// A large copy arrives long after its version was the present one.
+func TestAStandInIsNotDatedAfterTheWritesThatFollowIt(t *testing.T) {
+	for _, copying := range []time.Duration{time.Second, time.Hour} {
+		r := newRig(t)
+		r.record.State = catalog.Creating
+		r.holdBases()
+		founder, next := r.found(), r.member()
+		r.wall.Add(int64(copying))
+		next.Copied(r.volume)
+		arrived := time.Unix(0, r.wall.Load())
+		r.wall.Add(-int64(copying))
+		r.locked(func() { r.record.State = catalog.Ready })
+		moments := r.crashDuringFirstBase(founder, next, false)
+		r.expect(append(moments, moment{arrived, moments[len(moments)-1].text})...)
+	}
+}
+
+func TestARestartOfEveryCopyDuringTheFirstBaseLeavesNoGap(t *testing.T) {
+	if testkit.KnownBug(t, "the base that it needs is missing") {
+		return
+	}
+	r := newRig(t)
+	r.record.State = catalog.Creating
+	r.holdBases()
+	founder := r.found()
+	r.joiner()
+	r.locked(func() { r.record.State = catalog.Ready })
+	early := r.writes(2)
+	r.awaitRound(founder)
+	r.crash(founder)
+	r.stopAll()
+	r.lead()
+	r.expect(early...)
+}
