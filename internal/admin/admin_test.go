@@ -295,6 +295,28 @@ func TestADeployThatNobodyRunsIsSweptUp(t *testing.T) {
 	}
 }
 
+func TestOnlyAForcedDeletionErasesCopiesThatTheArchiveIsOwed(t *testing.T) {
+	f := start(t)
+	for _, force := range []bool{false, true} {
+		f.mustDeploy("a")
+		records := f.Nodes["a"].Catalog
+		old := testkit.Must(records.Fetch(t.Context(), "shop")).ID
+		testkit.Must(records.EditSuccessor(t.Context(), "shop", func(s *catalog.Service) error {
+			s.Endings = []catalog.Ending{{Incarnation: old.Incarnation, At: time.Now()}}
+			return nil
+		}))
+		f.Host.Edit(func(s *admintest.State) { s.Owed = errors.New("the store is down") })
+		wantError(t, f.client.Delete(t.Context(), "shop", false), admin.Unavailable, "the store is down")
+		if !force {
+			f.Host.Edit(func(s *admintest.State) { s.Owed = nil })
+		}
+		deleted := testkit.Must(f.client.DeleteIf(t.Context(), "shop", force, func() error { return nil }))
+		if force != (deleted.Unarchived != "") {
+			t.Errorf("with force %v, it warns %q", force, deleted.Unarchived)
+		}
+	}
+}
+
 func TestOnlyADeletionThatIsNotConfirmedIsRecordedAsForced(t *testing.T) {
 	f := start(t)
 	f.Nodes["d"].Kill()

@@ -66,9 +66,16 @@ func (s *Server) confirmDeletion(ctx context.Context, service catalog.Service) e
 }
 
 func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force bool) (done Deleted, _ error) {
-	down := s.nodesOtherThan(catalog.Names(s.alive(s.Catalog.Nodes())))
+	live := catalog.Names(s.alive(s.Catalog.Nodes()))
+	down := s.nodesOtherThan(live)
 	if err := (instancesAPI{s}).checkNoQuorumAmong(ctx, down, service); err != nil && !force {
 		return done, fmt.Errorf("%w; try again, or use --force if they are off", err)
+	}
+	owed := s.purges.secureReplaced(ctx, service, live)
+	if owed != nil && !force {
+		return done, errorf(Unavailable, "nothing was changed: %v", owed)
+	} else if owed != nil {
+		done.Unarchived = "a restore had replaced some writes before they were stored"
 	}
 	request := retire.Request{Service: service, Archived: archives{s}.fateOf(ctx, service).Store != "", Force: force}
 	request.Directory = s.Instances

@@ -5,15 +5,20 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // purgeTimeout allows for large copies on slow disks. A node goes on erasing after it.
 const purgeTimeout = time.Minute
+
+// secureTimeout is longer than a node waits for its store.
+const secureTimeout = 25 * time.Second
 
 // purges serves `driftwell purge`, and ends each deletion.
 type purges struct {
@@ -44,6 +49,29 @@ func (p purges) erase(r *http.Request, items []purge.Item) (purge.Report, error)
 			fmt.Sprintf("%s erased the %s that %s had set aside", callerOf(ctx), item.Kind, item.Node))
 	}
 	return report, nil
+}
+
+// secureReplaced fails if a live node has a copy that a restore has replaced, with writes that it cannot archive now.
+// A node that is down keeps such a copy through the deletion.
+func (p purges) secureReplaced(ctx context.Context, service catalog.Service, live []id.Node) error {
+	isOwed := slices.ContainsFunc(service.Endings, func(e catalog.Ending) bool {
+		return !e.At.IsZero() && !e.Archived && e.Incarnation >= service.DeployedAs
+	})
+	mayBeOwed := isOwed || hasInstances(service) // An instance's restore shows only in its own record.
+	if !mayBeOwed || !p.Peers.Gate().Allows(version.SecuredRemains) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, secureTimeout)
+	defer cancel()
+	owing, silent := p.nodes.Secure(ctx, live, service.ID)
+	switch {
+	case len(owing) > 0:
+		return fmt.Errorf("on %s: %s", owing[0].Node, owing[0].Error)
+	case len(silent) > 0 && isOwed:
+		return fmt.Errorf("%s may have the only copy of the last writes before a restore, and did not answer (%s); "+
+			"try again, or use --force to lose them", silent[0].Node, silent[0].Error)
+	}
+	return nil
 }
 
 // finishDeletion has the nodes that know of a service's deletion erase all that they have of it.

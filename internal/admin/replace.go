@@ -218,7 +218,7 @@ func (x *restoration) nextHistory() (release.History, error) {
 	// A pending release may be the very deploy that is being undone.
 	history := x.history.Abandon("the service was restored to a time before it served")
 	history = history.WithOnlyImages(x.moment.Record.Brief().Images) // The nodes have pruned all others.
-	history, next, err := history.Begin(request, time.Now())
+	history, next, err := history.Begin(request, x.Restorer.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -161,7 +161,8 @@ func (h *Host) Leftovers(ctx context.Context, name string) ([]purge.Item, error)
 func (h *Host) Purge(item purge.Item) error {
 	service, dir := item.Service(), item.Path
 	if !item.Force {
-		if err := h.unarchived.Secure(service, dir); err != nil {
+		err := h.unarchived.Secure(context.Background(), service, dir)
+		if err != nil {
 			return err
 		}
 	}
@@ -177,6 +178,42 @@ func (h *Host) Purge(item purge.Item) error {
 		return fmt.Errorf("%s has not stopped yet", service)
 	}
 	return h.erase(service)
+}
+
+// Secure is that of a [purge.Debtor].
+func (h *Host) Secure(ctx context.Context, present id.Service) error {
+	record, _ := h.Catalog.Service(present.Name)
+	for _, service := range h.onDisk() {
+		isEarlier := service.Name == present.Name && service.Incarnation < present.Incarnation
+		if isEarlier && record.ID.Incarnation < present.Incarnation {
+			return errors.New("it has yet to hear of the last restore; try again, or use --force")
+		}
+		isOfService := service.Name == present.Name || id.ParentOf(service.Name) == present.Name
+		if !isOfService || !h.unarchived.MayBeOwed(service) {
+			continue
+		}
+		err := h.secureReplaced(ctx, service)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Host) secureReplaced(ctx context.Context, service id.Service) error {
+	const lookInterval = 100 * time.Millisecond
+	for disk.HasDir(h.Disk, h.Files(service).Dir) { // The restore has only just ended.
+		if !notify.Sleep(ctx, lookInterval) {
+			return fmt.Errorf("%s is not yet quarantined; try again, or use --force", service)
+		}
+	}
+	for _, dir := range h.SetAside.Dirs(service) {
+		err := h.unarchived.Secure(ctx, service, dir)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Spares reports whether the node may have gone on with a deleted incarnation, so that only a purge may erase

@@ -89,13 +89,14 @@ func NewHost(cfg member.Config) (*Host, error) {
 	h.Leases = h.newLeaseKeeper()
 	h.unarchived = unarchived.New(unarchived.Config{
 		Disk: h.Disk, SetAside: h.SetAside, Stores: h.Archives, Vault: h.Vault, Record: h.Catalog.Service,
+		Now: h.WallClock.Now,
 	})
 	h.loadRecords()
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(func(node id.Node) {
 		h.Inquiries.PeerChanged(node)
 		h.SetAside.PeerChanged(node)
-		h.WallClock.PeerChanged()
+		h.WallClock.PeerChanged(node)
 		for _, m := range h.allMembers() {
 			m.LivenessChanged(node)
 		}

@@ -28,6 +28,8 @@ var (
 	Layers = Feature{since: 5}
 	// DeployJobs is a sidecar's `at_deploy`, and the volume's record of such jobs.
 	DeployJobs = Feature{since: 5}
+	// SecuredRemains lets a deletion ask the nodes to archive what restores have left in quarantine.
+	SecuredRemains = Feature{since: 5}
 	// SecretRefs is the spec's `secrets`, with which it may refer to them.
 	SecretRefs = Feature{since: 5}
 	// LogStamps puts the primary's time in each entry that ends a cut.

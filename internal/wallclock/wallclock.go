@@ -28,6 +28,9 @@ const (
 	askTimeout           = 2 * time.Second
 	// sampleLife is how long a peer that is down keeps its say. Boot clocks drift by less than tolerance in that time.
 	sampleLife = 15 * time.Minute
+	// maxSplit is how long [Clock.Reached] waits for the slower half of the clocks. Of two nodes, one whose clock is a
+	// day behind would otherwise hold up the other's jobs for that day.
+	maxSplit = time.Hour
 )
 
 // Config is what a Clock works with.
@@ -75,19 +78,30 @@ func New(cfg Config) *Clock {
 // Now returns the median time. If two clocks are in the middle, it takes the one that is nearer to the node's own.
 func (c *Clock) Now() time.Time {
 	own, low, high := c.read()
-	return own.Add(min(max(0, low), high))
+	return own.Add(nearest(low, high))
 }
 
-// Reached returns the latest time that most of the clocks have reached.
+// nearest returns the offset between two that is nearest to the node's own clock.
+func nearest(low, high time.Duration) time.Duration { return min(max(0, low), high) }
+
+// Reached returns the latest time that most of the clocks have reached. If they are split too widely to wait for that,
+// it is [Clock.Now].
 func (c *Clock) Reached() time.Time {
-	own, low, _ := c.read()
-	return own.Add(low)
+	own, low, high := c.read()
+	return own.Add(reached(low, high))
+}
+
+func reached(low, high time.Duration) time.Duration {
+	if high-low > maxSplit {
+		return nearest(low, high)
+	}
+	return low
 }
 
 // Spread returns by how much the true time may be past [Clock.Reached], which is zero unless the clocks are split.
 func (c *Clock) Spread() time.Duration {
 	_, low, high := c.read()
-	return high - low
+	return high - reached(low, high)
 }
 
 // read returns the node's own time, and the two middle offsets from that.
@@ -116,8 +130,10 @@ func (c *Clock) read() (own time.Time, low, high time.Duration) {
 func (c *Clock) Refresh() { notify.Wake(c.wake) }
 
 // PeerChanged is for a node that has come up or gone down. It never blocks.
-func (c *Clock) PeerChanged() {
-	if len(c.last.Load().samples) < maxPeers {
+func (c *Clock) PeerChanged(peer id.Node) {
+	samples := c.last.Load().samples
+	hasSay := slices.ContainsFunc(samples, func(s sample) bool { return s.peer == peer })
+	if hasSay || len(samples) < maxPeers {
 		c.Refresh()
 	}
 }

@@ -71,6 +71,24 @@ func TestAClockThatAgreesIsReadAsItIs(t *testing.T) {
 	newWorld(map[id.Node]time.Duration{"b": tolerance / 2, "c": tolerance}).expect(t, 0, 0)
 }
 
+func TestOfTwoNodesNoneWaitsForAClockThatIsFarBehind(t *testing.T) {
+	newWorld(map[id.Node]time.Duration{"b": -time.Minute}).expect(t, 0, -time.Minute)
+	newWorld(map[id.Node]time.Duration{"b": -24 * time.Hour}).expect(t, 0, 0)
+}
+
+// Both clocks of a paused guest may stand still, and then only its broken connections show that.
+func TestANodeAsksAgainWhenAPeerThatItHasAskedReturns(t *testing.T) {
+	w := newWorld(map[id.Node]time.Duration{"b": 0, "c": 0, "d": 0, "e": 0, "f": 0, "g": 0, "h": 0})
+	w.PeerChanged("h")
+	if len(w.wake) != 0 {
+		t.Error("it asks again for a peer that has no say")
+	}
+	w.PeerChanged("b")
+	if len(w.wake) == 0 {
+		t.Error("it does not ask again")
+	}
+}
+
 func TestAPeerThatIsDownKeepsItsSayForAWhile(t *testing.T) {
 	w := newWorld(map[id.Node]time.Duration{"b": 0, "c": 0})
 	delete(w.peers, "c")

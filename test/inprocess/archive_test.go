@@ -61,6 +61,12 @@ func (c *cluster) expectRestorable(store *flakyStore, at time.Time, want id.Vers
 	if !survey.IsWhole() {
 		c.t.Fatalf("the archive has the damage %v, and the gaps %v", survey.Damage, survey.Gaps)
 	}
+	c.expectRebuilt(store, at, want)
+}
+
+func (c *cluster) expectRebuilt(store *flakyStore, at time.Time, want id.Version) {
+	c.t.Helper()
+	ctx, in := c.t.Context(), archive.Archive{Store: store}
 	plan, err := in.Plan(ctx, serviceName, at)
 	if err != nil || plan.Version != want {
 		c.t.Fatalf("version %d was restored as %d: %v", want, plan.Version, err)
@@ -166,5 +172,77 @@ func TestADiskThatStillTakesWritesKeepsLogForTheArchive(t *testing.T) {
 		}
 		store.refused.Store(nil)
 		c.expectRestorable(store, then, version)
+	})
+}
+
+func TestAFounderThatLosesPowerAfterARecoveryLeavesNoGapInTheNewHistory(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, store := newArchivingCluster(t)
+		c.create(specWith("never", ""))
+		founder := c.awaitRedundant()
+		c.book(founder, "first")
+		time.Sleep(time.Minute)
+		store.refused.Store(new("_base"))
+		for _, m := range c.machines[1:] {
+			c.emptyDisk(m, testkit.NewRand(t))
+		}
+		time.Sleep(30 * time.Second)
+		testkit.Check(t, c.recoverNow(founder))
+		c.awaitRedundant()
+		c.book(c.machines[1], "second")
+		then, version := c.settledMoment(c.machines[1])
+		c.book(c.machines[1], "third")
+		c.powerOff(founder)
+		c.book(c.machines[1], "fourth")
+		store.refused.Store(nil)
+		time.Sleep(3 * time.Minute)
+		c.expectRebuilt(store, then, version)
+	})
+}
+
+func TestAWrongClockAtADeployDelaysNoJob(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.machines[0].clockError.Store(int64(24 * time.Hour))
+		time.Sleep(time.Minute)
+		expectARun := func() {
+			t.Helper()
+			since := time.Now()
+			time.Sleep(3 * time.Minute)
+			last := c.lastRun(c.machines[0])
+			if last == nil || last.Time.Before(since) || last.Time.After(time.Now()) {
+				t.Errorf("at %v the last run is %+v", time.Now(), last)
+			}
+		}
+		c.create(specWith("never", "schedule: [{cron: '* * * * *', command: [tidy]}]\n"))
+		expectARun()
+		next := specWith("never", "schedule: [{cron: '*/2 * * * *', command: [tidy]}]\n")
+		testkit.Must(c.roll(requestFor("1s", next, startEnv)))
+		expectARun()
+	})
+}
+
+func TestADeletionFirstHasTheReplacedCopiesArchived(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, store := newArchivingCluster(t)
+		u := newUndoingIn(t, c)
+		time.Sleep(time.Minute)
+		store.refused.Store(new("/"))
+		u.book(c.machines[0], "unarchived")
+		_, last := c.settledMoment(c.machines[0])
+		testkit.Check(t, <-u.begin(t.Context()))
+
+		nodes, purger := catalog.Names(c.registry.Nodes()), c.machines[0].purger
+		owing, _ := purger.Secure(t.Context(), nodes, u.record().ID)
+		if len(owing) < 2 {
+			t.Fatalf("only %v would hold up a deletion", owing)
+		}
+		time.Sleep(10 * time.Minute) // The nodes' own tries are now far apart.
+		store.refused.Store(nil)
+		owing, silent := purger.Secure(t.Context(), nodes, u.record().ID)
+		if len(owing)+len(silent) > 0 {
+			t.Fatalf("once the store works: %v %v", owing, silent)
+		}
+		c.expectRebuilt(store, u.record().EndingOf(u.Old).StoppedBy(), last)
 	})
 }

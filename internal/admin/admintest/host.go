@@ -43,6 +43,8 @@ type State struct {
 	// Restarts are the group's, and Late has what is set aside though it was deleted.
 	Restarts lineage.Restarts
 	Late     []id.Service
+	// Owed is returned by Secure.
+	Owed error
 	// Failure is returned by Retire, and by Export after it has written the tar.
 	Failure   error
 	Tar       []byte
@@ -213,6 +215,9 @@ func (h *Host) Leftovers(_ context.Context, name string) (items []purge.Item, _ 
 	}
 	return items, nil
 }
+
+// Secure returns what the state says.
+func (h *Host) Secure(context.Context, id.Service) error { return h.State().Owed }
 
 // Purge takes a service out of those.
 func (h *Host) Purge(item purge.Item) error {

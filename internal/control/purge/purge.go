@@ -89,6 +89,7 @@ func New(peers *peer.Mesh, keepers map[Kind]Keeper) *Purger {
 	p := &Purger{peers, keepers}
 	peer.HandleJSON(peers, methodList, p.listOwn)
 	peer.HandleJSON(peers, methodErase, p.eraseOwn)
+	peer.HandleJSON(peers, methodSecure, p.secureOwn)
 	return p
 }
 

@@ -38,7 +38,7 @@ func (m *Member) CreateVolume(ctx context.Context, with founding.Material) error
 		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
 	}
 	if with.Staged != nil {
-		err := with.Staged.Finish(release.Found(with.First, time.Now()))
+		err := with.Staged.Finish(release.Found(with.First, m.node.WallClock.Now()))
 		if err == nil {
 			err = m.Adopt(with.Staged)
 		}
@@ -90,7 +90,7 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, with founding.Mater
 			return err
 		}
 	}
-	if err := release.Found(with.First, time.Now()).Store(head); err != nil {
+	if err := release.Found(with.First, m.node.WallClock.Now()).Store(head); err != nil {
 		return err
 	}
 	cut, err := head.Seal()

@@ -72,6 +72,8 @@ type Config struct {
 	CheckSpread func() error
 	// CheckInstances returns why a release does not allow for the service's instances, or nil.
 	CheckInstances func(release.Release) error
+	// Now dates the releases, by the clock that their jobs go by.
+	Now func() time.Time
 }
 
 // Rollout carries out one leader's deploys. It is safe for concurrent use.
@@ -125,7 +127,7 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 	if r.cfg.Store.Retired() {
 		return release.Release{}, errRetired
 	}
-	now, history := time.Now(), r.history()
+	now, history := r.cfg.Now(), r.history()
 	if current := history.Current().Number; record.ID == r.cfg.Sandbox.Service && current < record.Release {
 		return release.Release{}, release.Refusal(status.WentBack(record.ID.Name, current, record.Release))
 	}

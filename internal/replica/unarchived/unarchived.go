@@ -29,7 +29,7 @@ import (
 
 const (
 	lookInterval, longestRest = 2 * time.Second, time.Minute
-	// purgeTimeout is how long a purge waits for the store.
+	// purgeTimeout is how long a purge or a deletion waits for the store.
 	purgeTimeout = 20 * time.Second
 )
 
@@ -41,6 +41,8 @@ type Config struct {
 	Vault    *release.Vault
 	// Record returns the mirror's record of a name.
 	Record func(name string) (catalog.Service, bool)
+	// Now is the clock that dates the archive.
+	Now func() time.Time
 }
 
 // Copies is one node's. It is safe for concurrent use.
@@ -72,7 +74,7 @@ func (c *Copies) Run(ctx context.Context) {
 	for c.cfg.Stores != nil && notify.Sleep(ctx, lookInterval) {
 		var present []string
 		for _, service := range c.cfg.SetAside.List() {
-			if !c.mayBeOwed(service) {
+			if !c.MayBeOwed(service) {
 				continue
 			}
 			for _, dir := range c.cfg.SetAside.Dirs(service) {
@@ -96,11 +98,11 @@ func (c *Copies) retry(ctx context.Context, service id.Service, dir string, q *q
 }
 
 // Secure returns nil if a quarantined directory may be erased, as far as the archive goes.
-func (c *Copies) Secure(service id.Service, dir string) error {
-	if !c.mayBeOwed(service) || !slices.Contains(c.cfg.SetAside.Dirs(service), dir) {
+func (c *Copies) Secure(ctx context.Context, service id.Service, dir string) error {
+	if !c.MayBeOwed(service) || !slices.Contains(c.cfg.SetAside.Dirs(service), dir) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), purgeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
 	defer cancel()
 	err := c.with(ctx, dir, func(q *quarantined) error {
 		err := c.store(ctx, service, dir, q)
@@ -127,15 +129,16 @@ func (c *Copies) with(ctx context.Context, dir string, use func(*quarantined) er
 	return use(c.byDir[dir])
 }
 
-// mayBeOwed reports whether a restore has replaced the incarnation without its last writes, at a time that the archive
+// MayBeOwed reports whether a restore has replaced the incarnation without its last writes, at a time that the archive
 // should still have.
-func (c *Copies) mayBeOwed(service id.Service) bool {
+func (c *Copies) MayBeOwed(service id.Service) bool {
 	record, _ := c.cfg.Record(service.Name)
 	ending, declared := record.EndingOf(service), record.Spec
 	if c.cfg.Stores == nil || ending.At.IsZero() || ending.Archived || record.ShowsDeleted(service) {
 		return false
 	}
-	return !declared.Archive.None && time.Since(ending.At) < c.cfg.Stores.KeepOf(record.Tenant, declared.Archive)
+	age := c.cfg.Now().Sub(ending.At)
+	return !declared.Archive.None && age < c.cfg.Stores.KeepOf(record.Tenant, declared.Archive)
 }
 
 func (c *Copies) store(ctx context.Context, service id.Service, dir string, q *quarantined) error {
