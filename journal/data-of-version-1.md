@@ -27,6 +27,18 @@ Now a leader that finds such a first release notes in the catalog that any earli
 **What is left.** A service that runs in the cluster is not counted as a source, since it may pass its keys on, and those must run. Only the salt could tell the two apart, and that was not built again.
 Nothing shows the restore once the history has dropped its first release.
 
+## Three more attempts
+
+Each was built as a trial, made its open test pass, and was thrown away.
+
+| Case | Trial | What it did besides |
+|---|---|---|
+| Zeros | At the quota, let a write fill holes in any file that is no larger than the quota, up to twice the quota. That leaves out LMDB's huge map. | A plain sparse file took the state to 14.0 MiB of a quota of 8. Nothing marks a file as old, so every app could do that. |
+| Tombstone | Let a tombstone without ancestors win only over a record with a lower revision. | The name stayed deleted at the revisions 1 and 2, and came back at 3 and 9. A recovery says nothing of that order, and a live service in a restored cluster has the low revisions too. |
+| A source that still runs | Where the sources are lost, count every earlier service as one, even if it runs. | The keys of an unrelated older caller counted as inherited too. All that it passed on would be `in-doubt`, for ever. |
+
+The last could be bounded, by noting each older service's version at the upgrade, and refusing only keys from before that. That means waking every older service, and a record that grows with their number. It was not built.
+
 ## Tests
 
 `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion`, `TestALeaderSaysThatItsServiceBeganAsABackupWithoutSources`,

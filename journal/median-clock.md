@@ -19,9 +19,12 @@ Three cases shaped the rest:
   For that round trip it dates writes too early.
 - **A node that has just started.** It notices a new epoch of jobs before any peer has answered. So that time is worked out again from the monotonic clock before the first claim.
 
+[A review](bugs/a-wrong-clock-held-jobs-back.md) found two ways in which one wrong clock could now stop jobs.
+
 **Cost.** Up to six small calls from each node every 30 s. Each cut reads the boot clock twice more.
 
-**What is left.** Most clocks must be right. A primary of 0.4.0 goes by its own.
+**What is left.** Most clocks must be right. A primary of 0.4.0 goes by its own, and so does a node until its first peers have answered.
+Of two nodes neither can be outvoted: each dates writes by its own clock, and jobs wait for the slower for up to an hour.
 
 **Tests.** `internal/wallclock`, `TestAFastClockAtALostPrimaryRepeatsNoTime` and `TestAPrimarysWrongClockGivesNoOtherMomentsState`.
 Both of the last two used to give the code one clock, so that no program could have passed them. They now have three.

@@ -41,6 +41,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### The archive
 
 - By reading, a copy under another name can still refuse a key that its original passes on, [if the gateway that made it had seen no response since before the restore](bugs/a-restored-copy-refused-its-originals-keys.md).
+- [The pins of a first base](stand-ins.md) are in memory, so a restart of every copy leaves a gap. A small state could be written to a file beside the copy.
 - `archive check` prints the gaps that restarts left before `upgrade finish`, but not the seconds before each crash of that time. A restore to those is refused.
 - A primary whose node lacks `--archive` says so, but does not hand over to a member that has it.
 

@@ -17,12 +17,14 @@ The follower lets go once it sees the founder's base. If the first base is a lat
 Writers need no lock, so it does not have to lead. It also records whether the service had yet to be ready when it pinned, since what precedes that is no gap.
 
 A restore's copies are made while the old incarnation serves. Dated by their pins, they would have hidden its last moments, so they get the time of the takeover.
+A slow copy [gets the time just before the next write](bugs/a-slow-copy-was-archived-with-a-late-time.md).
 
 **Cost.** Each follower of an incarnation that is under an hour old lists the store until a base appears, at first once a second.
 Meanwhile it keeps the blocks that writes replace, and its copy stays open. It gives up after six hours, or a minute for an instance, or at a deploy, or when its disk is nearly full.
 After a founder's crash, two followers may both upload a base. None of this was timed.
 
 **What is left.** The pins are in memory. If every member with a copy restarts before any base is stored, the time until the next is a gap, which `archive check` reports. The present state is not affected.
+`TestARestartOfEveryCopyDuringTheFirstBaseLeavesNoGap` shows it. A deploy that waited for the base would not pass that test, since its writes are acknowledged during the upload. One that waited only for a while would help only small states, whose window is short.
 
 ## The end
 
@@ -32,6 +34,11 @@ The danger is a deposed leader's log, which can end in entries that never commit
 Comparing versions with the catalog would not tell two histories apart. So a member that applies the tombstone notes its position beside the copy.
 
 `purge` makes one more try, and refuses a copy whose writes the archive lacks. After a forced restore some may be beyond proof, and `purge --force` erases those.
+So are those of a release that was deployed during the outage, since only a leader stores a release. [`delete` makes the same try](bugs/a-delete-erased-copies-that-the-archive-was-owed.md).
+
+**Going back.** A cluster was taken from 0.4.0 to this program, restored in place, and taken back before `upgrade finish`, on real processes.
+Its nodes' records had `counts_moves`, and its quarantined copies had real notes. More notes were planted in the live copies, and an `unserved` record in each timeline.
+0.4.0 then served, and passed `verify`, `archive check`, `fork --at`, `salvage`, and a `purge --force` from the new command. So none of those four waits for a cluster version.
 
 **Cost.** One synced directory at each member as a restore stops it. Each node lists its quarantine every two seconds.
 

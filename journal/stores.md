@@ -25,6 +25,9 @@ A store that encrypts its keys starts after the key's place in its own order, an
 | List from the beginning, and trust the order once 3,900 names have risen | Chosen. It keeps no state, and needs no write. |
 
 A short history is therefore always read whole. A store that gives up its order after 3,900 names is refused if a later listing shows that.
+[That was not enough](bugs/a-store-hid-the-end-of-a-history.md): a restore that has only the store's word for where a history ends now lists all of it.
+
+Pruning needs no such care. It chooses its base from a whole listing, and removes a segment only by what that one's own name says. A missed segment just stays.
 
 **Cost.** In an ordered store, a search in a long history takes four to eight requests where it took one. In any other, it lists the whole history.
 These are counts from the code, and were not timed.

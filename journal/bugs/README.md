@@ -492,6 +492,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A backup failed while a part was sent again](a-backup-failed-while-a-part-was-sent-again.md)
 - [An abandoned history passed for the latest](an-abandoned-history-passed-for-the-latest.md)
 - [Two crashes in quick succession left a gap in the archive](two-quick-crashes-left-a-gap.md)
+- [A store hid the end of a history](a-store-hid-the-end-of-a-history.md)
+- [A slow copy was archived with a late time](a-slow-copy-was-archived-with-a-late-time.md)
+- [A delete erased copies that the archive was owed](a-delete-erased-copies-that-the-archive-was-owed.md)
+- [A wrong clock held jobs back](a-wrong-clock-held-jobs-back.md)
 - [A small disk kept no log for the archive](a-small-disk-kept-no-log-for-the-archive.md)
 - [A narrow link stopped the archive](a-narrow-link-stopped-the-archive.md)
 - [A renewal did not mend a release](a-renewal-did-not-mend-a-release.md)
