@@ -8,7 +8,7 @@
 | A reader answered a read that had saved `/tmp/session`, or bytes in a `.lock` file. | Any change under a litter's name was excused. | After its start, a reader's temporary files must be gone when it answers, and its new lock files empty. |
 | A new image left a SQLite file in `/tmp` or a store's `000003.log` behind, without a word. So it did all of `/tmp` for a spec with no `state`. | Only names were judged. | SQLite's mark and a binary log hold up a deploy. Without a `state`, so does any file in a directory named like `tmp` or `logs`, outside `/var/log`. |
 | `export` left out a layer that had only files named like logs. | The same. | Only `/var/log`, bytecode, pid and lock files count for nothing. |
-| An app with no `state` that writes to an unlinked file counted as busy. | The file was judged by the name that it once had. | A file without a name counts as memory. |
+| An app with no `state` that changes the mode of an unlinked file counted as busy. | The file was judged by the name that it once had. | A file without a name counts as memory. |
 
 **Not chosen.** Telling from a copy's access time whether a live reader has read its own log. That misses a size from `stat`, and a mapping.
 

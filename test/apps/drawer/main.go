@@ -15,7 +15,7 @@
 //	SETTINGS    is written at each start, with the same bytes
 //	STAMP       is written at each start, with new bytes
 //	PID_FILE    is made at each start, which fails if it exists
-//	NAMELESS    is made and removed at each start, and gets a byte for each request
+//	NAMELESS    is made and removed at each start, and has its mode changed by each request
 //	ACCESS_LOG  gets a line for each request
 //	TIMER_LOG   gets a line ten times a second
 package main
@@ -77,7 +77,7 @@ func main() {
 func handle(pattern string, serve func(w io.Writer, body io.Reader, name string) error) {
 	http.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		_ = save(os.Getenv("ACCESS_LOG"), r.URL.Path+"\n", os.O_APPEND) // as loggers do
-		_, _ = nameless.WriteString("x")                                // There may be none.
+		_ = errors.Join(nameless.Chmod(0o600), nameless.Chmod(0o644))   // There may be none.
 		if err := serve(w, r.Body, "/"+r.PathValue("path")); errors.Is(err, fs.ErrNotExist) {
 			http.Error(w, "none", http.StatusNotFound)
 		} else if err != nil {
