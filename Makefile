@@ -103,6 +103,20 @@ JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 promises: can-run build $(CURDIR)/build/driftwell-$(RELEASED)
 	test/promises/run -jobs $(JOBS) -old build/driftwell-$(RELEASED) bin/driftwell $(SCENARIOS)
 
+## promises-scale: that check at 6,000 requests/s, 8 GiB and 70 sites, on a large machine (SCALE='-rate 300 -state-mib 64 -sites 6' is a small trial)
+.PHONY: promises-scale test-starved slow-bugs
+promises-scale: can-run build
+	test/promises/run -v $(SCALE) bin/driftwell 'scale-*'
+
+## test-starved: the jobs of `make test`, with no cores kept free for them. Some can fail by the known issues of starved hosts.
+test-starved: can-test $(LINT)
+	@$(SUITE) -cores $$((4 * $$(nproc)))
+
+## slow-bugs: the expected failures that wait out a deadline on a cluster (a few minutes each)
+slow-bugs: can-run
+	DRIFTWELL_SLOW_BUGS=1 $(GO_TEST) -v -timeout 30m ./test/e2e \
+		-run 'StaysDeletedByItself|OutlivesAnOldRecordByItself|ThoughTheLedgerAgesWhile|DrawsThePrimaryWithoutAPin'
+
 ## test-examples: other people's apps and databases through a power loss and a move (about 20 minutes, and 8 more to build their images; TENANT=1 runs them as a tenant)
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 1h -parallel $$((($$(nproc) + 7) / 8)) ./test/examples $(if $(TENANT),-tenant)

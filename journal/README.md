@@ -147,6 +147,7 @@ The reviewers and testers that these pages mention were language models that had
 | [The baseline](baseline.md) | How did the first whole day go? |
 | [The main job](main-job.md) | What holds back a whole day at full size? |
 | [What the fixes cost](fixes-cost.md) | The speed of the program after the fixes since 5eba9b2. |
+| [Checks that had been eased](restored-checks.md) | Which strict checks are back, and which does the product fail? |
 | [Stated limits](stated-limits.md) | Which known issues does a bare server show too, and which only seemed so? |
 | [From expected failures to assumptions](assumptions.md) | What do the tests show of the faults that no fix could cover? |
 | [Checks that could not fail](checks-that-could-not-fail.md) | Which scenarios were weaker than their promises, and which have been seen to fail since? |

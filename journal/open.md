@@ -298,6 +298,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 
 ## Code and tests
 
+- [The strict checks that were restored](restored-checks.md) show three more bugs: a late verdict on a second limp, a linearizable crowd that draws no primary, and a deletion that needs repeating. `make test-starved`, `make promises-scale` at full size and the strict run on stock kernels have yet to be run.
 - **DokuWiki's two cases with readers once failed `TestNotesSurviveAPowerLossAndAMove`,** with 60fc4d91's program too. No answer was wrong, but after the move the backup's reader stopped getting reads. Both have since passed two runs, so it is not traced.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.

@@ -19,6 +19,25 @@ import (
 // A member's machine is left out of a restore, and the service is then deleted. That machine returns, with a restart that the deletion did not know of.
 func TestAMachineThatWasLeftOutOfARestoreBringsNoDeletedServiceBack(t *testing.T) {
 	t.Parallel()
+	returnAfterADeletion(t, func(c *rig.Cluster, name string) {
+		awaitContested(c, name, "a-1", "b-1", "c-1", "d-1")
+		c.Eventually("the deletion to be confirmed", func() error {
+			_, err := c.Try("delete", name, "--yes", "--force")
+			return err
+		})
+	})
+}
+
+func TestAServiceThatWasDeletedAfterARestoreStaysDeletedByItself(t *testing.T) {
+	t.Parallel()
+	if slowKnownBug(t, "the machine to give the service up") {
+		return
+	}
+	returnAfterADeletion(t, func(*rig.Cluster, string) {})
+}
+
+// returnAfterADeletion calls operate once the machine that was left out has returned.
+func returnAfterADeletion(t *testing.T, operate func(c *rig.Cluster, name string)) {
 	c, ctx := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d")), t.Context()
 	spec := rig.Quaystall().With(rig.Spec{"placement": "manual", "sites": []string{"a", "b", "c"}})
 	s := c.Deploy(spec, "--primary", "a")
@@ -40,11 +59,7 @@ func TestAMachineThatWasLeftOutOfARestoreBringsNoDeletedServiceBack(t *testing.T
 	c.Eventually("the deletion", func() error { _, err := c.At("a-1").Try("delete", s.Name, "--yes", "--force"); return err })
 	c.Must(c.Start(ctx, "c-1"))
 
-	awaitContested(c, s.Name, all...)
-	c.Eventually("the deletion to be confirmed", func() error {
-		_, err := c.Try("delete", s.Name, "--yes", "--force")
-		return err
-	})
+	operate(c, s.Name)
 	c.Eventually("the machine to give the service up", func() error {
 		if left := testkit.Must(filepath.Glob(filepath.Join(testkit.Must(c.Status(ctx)).Node("c-1").Dir, "services", "*"))); len(left) > 0 {
 			return fmt.Errorf("it still has %q", left)
@@ -58,6 +73,33 @@ func TestAMachineThatWasLeftOutOfARestoreBringsNoDeletedServiceBack(t *testing.T
 // While that machine is down, the catalog alone is restored to after the deletion, and d returns.
 func TestANodeWithAnOldRecordEndsNoServiceThatHasMovedToANewMachine(t *testing.T) {
 	t.Parallel()
+	returnWithAnOldRecord(t, func(c *rig.Cluster, s *rig.Service) {
+		awaitContested(c, s.Name, "new-1")
+		s.Cluster.Eventually("the choice", func() error {
+			_, err := s.Cluster.Try("recover", s.Name, "--from", "new-1", "--yes")
+			return err
+		})
+	})
+}
+
+func TestAServiceThatHasMovedToANewMachineOutlivesAnOldRecordByItself(t *testing.T) {
+	t.Parallel()
+	if slowKnownBug(t, "the service to go on by itself") {
+		return
+	}
+	returnWithAnOldRecord(t, func(c *rig.Cluster, s *rig.Service) {
+		c.Eventually("the service to go on by itself", func() error {
+			outcome := s.Send("new-1", "GET /stalls/1", "").Outcome()
+			if outcome != "200" {
+				return fmt.Errorf("a read gives %s", outcome)
+			}
+			return nil
+		})
+	})
+}
+
+// returnWithAnOldRecord calls resume once the new machine has returned too.
+func returnWithAnOldRecord(t *testing.T, resume func(*rig.Cluster, *rig.Service)) {
 	c, ctx := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "d", "new")), t.Context()
 	old := []string{"a-1", "d-1"}
 	everything, members := append(slices.Clone(old), devcluster.Catalog), testkit.Must(c.Status(ctx)).Catalog
@@ -102,11 +144,7 @@ func TestANodeWithAnOldRecordEndsNoServiceThatHasMovedToANewMachine(t *testing.T
 	faults.Together(c, c.Start, devcluster.Catalog, "d-1")
 	awaitContested(c, s.Name, "a-1", "d-1")
 	c.Must(c.Start(ctx, "new-1"))
-	awaitContested(c, s.Name, "new-1")
-	c.Eventually("the choice", func() error {
-		_, err := at.Try("recover", s.Name, "--from", "new-1", "--yes")
-		return err
-	})
+	resume(c, s)
 	book(s, "new-1", 3, "still served")
 	if restored, moved := countBookings(s, "d-1", 1), countBookings(s, "d-1", 2); restored != 1 || moved != 1 {
 		t.Errorf("the stalls have %d and %d bookings, want one each", restored, moved)

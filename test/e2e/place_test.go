@@ -38,7 +38,7 @@ type followed struct {
 
 // atEachLevel runs a test of moves after which the primary's nearest voter is still at the site that it left.
 // Session reads gain by such a move, so their crowd draws the primary. Linearizable ones wait for that voter either
-// way, so the planner rightly stays: draw then pins the primary too.
+// way, so the planner stays: draw then pins the primary too.
 func atEachLevel(t *testing.T, test func(t *testing.T, level rig.Spec, draw func(f *followed, site string))) {
 	t.Run("session", func(t *testing.T) {
 		t.Parallel()
@@ -51,6 +51,22 @@ func atEachLevel(t *testing.T, test func(t *testing.T, level rig.Spec, draw func
 			f.Cluster.Run("placement", "pin", f.Name, "--primary", site)
 		})
 	})
+}
+
+// The crowd's reads would gain nothing by these moves, but each of its writes would gain 10 ms.
+func TestALinearizableCrowdDrawsThePrimaryWithoutAPin(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(*testing.T, rig.Spec, func(*followed, string)){
+		"without the catalog": loseTheCatalog, "over one link": takeTurnsOnALink,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if slowKnownBug(t, "for a primary in the ") {
+				return
+			}
+			test(t, rig.Spec{"consistency": "linearizable"}, func(f *followed, site string) { f.crowd.Store(site) })
+		})
+	}
 }
 
 func deployFollowed(c *rig.Cluster, changes rig.Spec, flags ...string) *followed {

@@ -74,17 +74,35 @@ func TestAQueuedWriteOutlivesTheNodeThatAcceptedIt(t *testing.T) {
 	for name, lost := range map[string]string{"control": "seoul-1", "its gateway is lost": "tokyo-1"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := opsUp(t, "tokyo", "seoul")
-			s := c.Deploy(opsSpec(opsQueued).With(rig.Spec{"idempotency": rig.Spec{"keys": "4s"}}), "--primary", "london")
-			opsAgeLedger(s)
-			opsCutOff(s, "tokyo", "seoul")
-			opsAwait(s, "202", "tokyo-1", "POST /queued", "fresh", "Idempotency-Key", "fresh")
-			c.Must(c.Wipe(t.Context(), lost))
-			c.Must(c.Heal(t.Context()))
-			if !opsWithin(20*time.Second, func() bool { return slices.Contains(opsNotes(s, "london-1"), "fresh") }) {
-				t.Errorf("the write never ran, and the queue has %+v", opsListing(s).Ended)
-			}
+			loseAHolder(t, "4s", lost, func(s *rig.Service) {
+				opsAgeLedger(s)
+				opsCutOff(s, "tokyo", "seoul")
+			})
 		})
+	}
+}
+
+func TestSitesTakeAndDeliverAWriteThoughTheLedgerAgesWhileTheyAreCutOff(t *testing.T) {
+	t.Parallel()
+	if slowKnownBug(t, "(?s)POST /queued to give 202.*it gives 503") {
+		return
+	}
+	loseAHolder(t, "24s", "tokyo-1", func(s *rig.Service) {
+		opsCutOff(s, "tokyo", "seoul")
+		opsAgeLedger(s)
+	})
+}
+
+// loseAHolder queues a write at tokyo after cutOff, wipes one of its holders, and expects it to run.
+func loseAHolder(t *testing.T, keys, lost string, cutOff func(*rig.Service)) {
+	c := opsUp(t, "tokyo", "seoul")
+	s := c.Deploy(opsSpec(opsQueued).With(rig.Spec{"idempotency": rig.Spec{"keys": keys}}), "--primary", "london")
+	cutOff(s)
+	opsAwait(s, "202", "tokyo-1", "POST /queued", "fresh", "Idempotency-Key", "fresh")
+	c.Must(c.Wipe(t.Context(), lost))
+	c.Must(c.Heal(t.Context()))
+	if !opsWithin(20*time.Second, func() bool { return slices.Contains(opsNotes(s, "london-1"), "fresh") }) {
+		t.Errorf("the write never ran, and the queue has %+v", opsListing(s).Ended)
 	}
 }
 

@@ -93,6 +93,16 @@ func TestACripplingSpellAtTheNearCopyMovesOnlyItsVote(t *testing.T) {
 	}
 }
 
+func TestACripplingSpellAtTheNearCopyStarvesThreeSecondsOfWritesAtMost(t *testing.T) {
+	if testkit.KnownBug(t, "writes waited for a starved voter") {
+		return
+	}
+	o := playTrouble(t, crippling(spellAtTheNearCopy()))
+	if o.StarvedVoter > 3*writesPerSecond {
+		t.Errorf("%.0f writes waited for a starved voter", o.StarvedVoter)
+	}
+}
+
 func TestAPrimarySitsOutABurstUnlessItIsCrippled(t *testing.T) {
 	burst := asianPeak(func(m int) bool { return m == 2*slices.Index(sites, "tokyo") }, 20*time.Second)
 	if o := playTrouble(t, burst); len(o.Steps) > 0 {

@@ -35,9 +35,20 @@ var (
 	keep    = flag.Bool("keep", false, "keep the record and the logs even of a run that held")
 )
 
+// size is that of the scenarios scale-*.
+var size = scenario.FullSize
+
 func main() {
+	flag.IntVar(&size.Rate, "rate", size.Rate, "the `requests` a second of the scenarios scale-*")
+	flag.IntVar(&size.StateMiB, "state-mib", size.StateMiB, "the `size` of their state")
+	flag.IntVar(&size.Sites, "sites", size.Sites, "the `number` of their sites")
 	flag.Usage = usage
 	flag.Parse()
+	err := size.Check()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "-rate, -state-mib and -sites:", err)
+		os.Exit(inconclusive)
+	}
 	chosen, ok := choose(flag.Args()[min(1, flag.NArg()):])
 	driftwell, err := filepath.Abs(flag.Arg(0))
 	if flag.NArg() == 0 || !ok || *jobs < 1 || err != nil {
@@ -93,11 +104,13 @@ func (h *heldOutput) Write(p []byte) (int, error) {
 func usage() {
 	fmt.Fprintln(os.Stderr, "usage: run [FLAG...] PATH/TO/driftwell [SCENARIO...]")
 	flag.PrintDefaults()
-	fmt.Fprintln(os.Stderr, "\nScenarios, which patterns such as 'storm-*' also choose (default: all):")
-	for _, s := range scenario.All() {
+	fmt.Fprintln(os.Stderr, "\nScenarios, which patterns such as 'storm-*' also choose (default: all but scale-*):")
+	for _, s := range choices() {
 		fmt.Fprintf(os.Stderr, "  %-22s %s\n", s.Name, s.About)
 	}
 }
+
+func choices() []scenario.Scenario { return append(scenario.All(), scenario.AtScale(size)...) }
 
 // choose returns the scenarios that match each pattern in turn, and whether each matched any.
 func choose(patterns []string) (chosen []scenario.Scenario, ok bool) {
@@ -105,7 +118,7 @@ func choose(patterns []string) (chosen []scenario.Scenario, ok bool) {
 		return scenario.All(), true
 	}
 	for _, pattern := range patterns {
-		matches := slices.DeleteFunc(scenario.All(), func(s scenario.Scenario) bool {
+		matches := slices.DeleteFunc(choices(), func(s scenario.Scenario) bool {
 			matched, _ := path.Match(pattern, s.Name)
 			return !matched
 		})

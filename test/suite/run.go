@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +20,8 @@ type Options struct {
 	Only *regexp.Regexp
 	// Record rewrites the costs of the jobs that pass.
 	Record bool
+	// Cores is how many the jobs may reserve. More than the machine has starves them.
+	Cores int
 	// Out gets a line for each job, and all the output of one that fails.
 	Out io.Writer
 }
@@ -42,7 +43,7 @@ func Run(ctx context.Context, o Options) error {
 	defer func() { _ = os.RemoveAll(dir) }()
 
 	r := &run{
-		Options: o, pool: Pool{Cores: float64(runtime.NumCPU())}, began: time.Now(),
+		Options: o, pool: Pool{Cores: float64(o.Cores)}, began: time.Now(),
 		known: known, measured: costs{}, nodes: map[string]int{},
 	}
 	r.all(ctx, chosen, newBuilder(ctx, dir))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
+	"runtime"
 	"syscall"
 
 	"github.com/driftwell/driftwell/test/suite"
@@ -17,11 +18,13 @@ func main() {
 	only := new(regexp.Regexp)
 	flag.TextVar(only, "only", regexp.MustCompile(""), "run only the jobs whose names match this `pattern`")
 	record := flag.Bool("record", false, "rewrite the costs of the jobs that pass")
+	cores := flag.Int("cores", runtime.NumCPU(), "start as many jobs as a machine with this `number` of cores would")
 	flag.Parse()
 	log.SetFlags(0)
 
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := suite.Run(ctx, suite.Options{Stages: flag.Args(), Only: only, Record: *record, Out: os.Stdout})
+	options := suite.Options{Stages: flag.Args(), Only: only, Record: *record, Cores: *cores, Out: os.Stdout}
+	err := suite.Run(ctx, options)
 	if err != nil {
 		log.Fatal(err)
 	}

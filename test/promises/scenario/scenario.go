@@ -26,6 +26,8 @@ type Scenario struct {
 	Topology map[string]any
 	// NodeEnv is added to the nodes' environment.
 	NodeEnv []string
+	// SlowerCommands is added to the time that any command may take, for a state of gigabytes.
+	SlowerCommands time.Duration
 	// Play starts the clients and strikes the faults. The service has been deployed, with its
 	// primary at a. Afterwards every fault is healed, and the service must recover.
 	Play func(*Stage)
@@ -126,6 +128,7 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 	if err != nil {
 		return result, err
 	}
+	s.CommandTimeout += scenario.SlowerCommands
 	s.Crowd = load.NewCrowd(serviceName, s.gateways(), s.recorder)
 	err = try(func() {
 		s.Must(cluster.WriteImage(s.path(imageFile), setting.App))

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -161,10 +162,10 @@ func (s *Stage) deployFirst() {
 		flags = append(flags, "--tenant", s.Service.Tenant)
 	}
 	if s.Service.BallastMiB > 0 || s.Service.EmptyFiles != nil {
-		dir, ballast := s.path("import"), make([]byte, s.Service.BallastMiB<<20)
+		dir := s.path("import")
 		defer os.RemoveAll(dir)
-		_, _ = rand.Read(ballast)
-		s.Must(errors.Join(os.Mkdir(dir, 0o755), os.WriteFile(filepath.Join(dir, "ballast"), ballast, 0o644)))
+		s.Must(os.Mkdir(dir, 0o755))
+		s.Must(writeNoise(filepath.Join(dir, "ballast"), int64(s.Service.BallastMiB)<<20))
 		for _, name := range s.Service.EmptyFiles {
 			path := filepath.Join(dir, name)
 			s.Must(errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, nil, 0o644)))
@@ -175,6 +176,15 @@ func (s *Stage) deployFirst() {
 	status, err := s.Status(serviceName)
 	s.Claim(deploysAreTrue, status.Redundant, "the first deploy left %+v, %v", status, err)
 	s.ReadersAnswer()
+}
+
+func writeNoise(path string, size int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(file, rand.Reader, size)
+	return errors.Join(err, file.Close())
 }
 
 // Deploy makes a new release. Only one deploy may run at a time.
