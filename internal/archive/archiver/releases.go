@@ -139,7 +139,7 @@ func (s *shipment) shipImage() {
 	image, in, slot := s.images[len(s.images)-1], s.timeline.Archive, s.slot(false)
 	isCurrent := image.digest == s.declared.ImageDigest
 	forget := func() { s.images = slices.DeleteFunc(s.images, func(w wantedImage) bool { return w == image }) }
-	s.imageUploads.run(s, func(ctx context.Context) (func(), error) {
+	s.imageUploads.run(s.imageUploads.open(s), s, func(ctx context.Context) (func(), error) {
 		if err := slot.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}

@@ -92,7 +92,9 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 		}
 		return bytes, err
 	}
-	s.snapshots.run(s, func(ctx context.Context) (func(), error) {
+	uploading := s.snapshots.open(s)
+	s.pinned.Store(&pin{snapshot.Version, s.snapshots.cancel}) // so that no upload runs which Relieve cannot end
+	s.snapshots.run(uploading, s, func(ctx context.Context) (func(), error) {
 		bytes, err := save(ctx)
 		if pinned.hasFailed = err != nil; pinned.hasFailed && isFirst && ctx.Err() == nil {
 			pinned = s.held.Swap(pinned)
@@ -110,7 +112,6 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 			s.prune(timeline, keep)
 		}, err
 	})
-	s.pinned.Store(&pin{snapshot.Version, s.snapshots.cancel})
 	return snapshot.Point, nil
 }
 
@@ -263,14 +264,19 @@ func (l *lane) running() bool { return l.done != nil }
 
 func (l *lane) free(now time.Duration) bool { return !l.running() && now >= l.retryAt }
 
-// run gives up any upload that is running, and begins another.
-func (l *lane) run(s *shipment, upload func(context.Context) (succeed func(), err error)) {
+// open gives up any upload that is running, and returns the context with which to run the next.
+func (l *lane) open(s *shipment) context.Context {
 	if l.running() {
 		l.cancel(nil)
 	}
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	done := make(chan result, 1)
-	l.done, l.cancel, l.err = done, cancel, nil
+	l.done, l.cancel, l.err = make(chan result, 1), cancel, nil
+	return ctx
+}
+
+// run begins the upload for which the lane has just been opened.
+func (l *lane) run(ctx context.Context, s *shipment, upload func(context.Context) (succeed func(), err error)) {
+	done, cancel := l.done, l.cancel
 	s.uploads.Go(func() {
 		defer cancel(nil)
 		succeed, err := upload(ctx)
