@@ -3,11 +3,16 @@ run:
   build-tags: [seccomp, examples, upgrade]
 linters:
   default: standard
-  enable: [errorlint, forbidigo, misspell, unconvert]
+  enable: [errorlint, forbidigo, gocritic, misspell, unconvert]
   settings:
     forbidigo:
       forbid:
         - {pattern: ^synctest\.Test$, msg: use testkit.Bubble}
+    gocritic:
+      disable-all: true
+      enabled-checks: [initClause, ruleguard]
+      settings:
+        ruleguard: {rules: "${base-path}/test/lint/rules.go", failOn: all}
   exclusions:
     presets: [std-error-handling]
 issues:
