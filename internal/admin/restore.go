@@ -226,7 +226,7 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	if err := x.checkFiles(x.Deployment, x.declared); err != nil || x.Fork {
 		return err
 	}
-	if x.ledger, err = x.Restorer.OpenLedger(x.staged.Head, x.declared); err != nil {
+	if x.ledger, err = founding.OpenLedger(x.staged.Head, x.declared); err != nil {
 		return err
 	}
 	if err := x.excuseKeys(ctx, x.carryKeys(ctx)); err != nil {

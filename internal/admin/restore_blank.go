@@ -37,7 +37,7 @@ func (x *restoration) makeBlank(ctx context.Context) (Restored, error) {
 		return Restored{}, errorf(Invalid, "the data of %s may not be at %s", name, x.self)
 	}
 	carryKeys := func(head *volume.View) error {
-		into, err := x.Restorer.OpenLedger(head, first.Code.Spec)
+		into, err := founding.OpenLedger(head, first.Code.Spec)
 		if err != nil {
 			return err
 		}

@@ -22,7 +22,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // forgetEvery is how often a Keeper drops the leases that nobody has checked since the last time.
@@ -33,7 +32,6 @@ type Network interface {
 	Call(ctx context.Context, to id.Node, method string, req []byte) ([]byte, error)
 	Handle(method string, fn func(ctx context.Context, from id.Node, req []byte) ([]byte, error))
 	Answers(id.Node) bool
-	Gate() *version.Gate
 }
 
 // Config joins a [Keeper] to its node.

@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -32,7 +31,6 @@ type site struct {
 	holder   *Holder
 	primary  *Keeper
 	keepers  map[id.Node]*Keeper // the neighbours
-	gate     *version.Gate
 	handlers map[id.Node]map[string]handler
 	// silent has the nodes that get no message, though they seem to be up.
 	silent   sync.Map
@@ -47,7 +45,6 @@ type port struct {
 
 func (p port) Handle(method string, fn handler) { p.handlers[p.self][method] = fn }
 func (p port) Answers(id.Node) bool             { return true }
-func (p port) Gate() *version.Gate              { return p.gate }
 
 func (p port) Call(ctx context.Context, to id.Node, method string, req []byte) ([]byte, error) {
 	if _, silent := p.silent.Load(to); silent {
@@ -66,7 +63,7 @@ func (p port) Call(ctx context.Context, to id.Node, method string, req []byte) (
 // testSite gives each neighbour its host.
 func testSite(t *testing.T, hosts map[id.Node]string, test func(*testing.T, *site)) {
 	testkit.Bubble(t, func(t *testing.T) {
-		s, born := &site{gate: version.NewGate(version.Newest), handlers: map[id.Node]map[string]handler{}}, time.Now()
+		s, born := &site{handlers: map[id.Node]map[string]handler{}}, time.Now()
 		s.silent.Store(id.Node("gone"), true)
 		var neighbours []id.Node
 		start := func(node id.Node, host string) *Keeper {

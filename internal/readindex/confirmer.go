@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -21,7 +20,6 @@ type Network interface {
 	Call(ctx context.Context, to id.Node, method string, req []byte) ([]byte, error)
 	Answers(id.Node) bool
 	RTT(id.Node) time.Duration
-	Gate() *version.Gate
 }
 
 // Confirmer asks voters for their endorsements, for all of one gateway's reads. It sends each node one question about

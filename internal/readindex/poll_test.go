@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -26,7 +25,6 @@ type world struct {
 	voters *Voters
 	group  Group
 	claim  *endorse.Claim
-	gate   *version.Gate
 
 	mu        sync.Mutex
 	rtt       map[id.Node]time.Duration
@@ -44,7 +42,6 @@ func withWorld(t *testing.T, test func(*testing.T, *world)) {
 				Lead: endorse.Lead{Term: 1, Leader: 'p'}, QuorumTrip: 30 * ms,
 				Configurations: [][]endorse.Voter{{voter("p"), voter("near"), voter("far")}},
 			},
-			gate:  version.NewGate(version.Newest),
 			rtt:   map[id.Node]time.Duration{"p": 100 * ms, "near": 20 * ms, "far": 120 * ms, "learner": 5 * ms},
 			terms: map[id.Node]id.Term{"near": 1, "far": 1, "learner": 1}, questions: map[id.Node]int{},
 		}
@@ -57,7 +54,6 @@ func withWorld(t *testing.T, test func(*testing.T, *world)) {
 
 func voter(name id.Node) endorse.Voter { return endorse.Voter{ID: id.Member(name[0]), Node: name} }
 
-func (w *world) Gate() *version.Gate         { return w.gate }
 func (w *world) Answers(n id.Node) bool      { return n != w.down }
 func (w *world) RTT(n id.Node) time.Duration { return w.rtt[n] }
 

@@ -166,7 +166,7 @@ func (t *tending) inherit(
 		}
 	}
 	return l.Inherit(ctx, func(head *volume.View) error {
-		keys, err := founding.OpenLedger(head, *t.m.Spec(), t.Peers.Gate())
+		keys, err := founding.OpenLedger(head, *t.m.Spec())
 		if err == nil && hasStopped {
 			err = archive.Decompress(io.NewSectionReader(file, 0, size), keys.RollBack)
 		}

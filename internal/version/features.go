@@ -16,30 +16,26 @@ const (
 var (
 	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
 	ClaimsInMemos = Feature{since: 5}
+	// Departures lets a configuration record how far its members, and those that have left, had acknowledged the log.
+	Departures = Feature{since: 5}
+	// DeployJobs is a sidecar's `at_deploy`, and the volume's record of such jobs.
+	DeployJobs = Feature{since: 5}
 	// EarlierStamps lets a queued write carry some of the milestones before its stamp.
 	EarlierStamps = Feature{since: 5}
 	// HopNumbers lets a primary add a parameter to a redirect that leads back, which any must hide from its app.
 	HopNumbers = Feature{since: 5}
-	// Departures lets a configuration record how far its members, and those that have left, had acknowledged the log.
-	Departures = Feature{since: 5}
-	// KeptAlarms lets a primary commit what it has seen its app write outside `state`.
-	KeptAlarms = Feature{since: 4}
 	// Layers lets a volume hold what each container writes outside `state`, with an overlay's whiteouts.
 	Layers = Feature{since: 5}
-	// DeployJobs is a sidecar's `at_deploy`, and the volume's record of such jobs.
-	DeployJobs = Feature{since: 5}
-	// SecuredRemains lets a deletion ask the nodes to archive what restores have left in quarantine.
-	SecuredRemains = Feature{since: 5}
-	// SecretRefs is the spec's `secrets`, with which it may refer to them.
-	SecretRefs = Feature{since: 5}
-	// LogStamps puts the primary's time in each entry that ends a cut.
-	LogStamps = Feature{since: 4}
-	// UnarchivedInstances lets a tombstone say that the archive may lack the last writes of the service's instances.
-	UnarchivedInstances = Feature{since: 5}
 	// Passages lets a node outside a spec's `sites` pass a TLS connection to a node within them.
 	Passages = Feature{since: 5}
 	// QueueManifests lets a log of queued writes say that its list of services is whole.
 	QueueManifests = Feature{since: 5}
 	// RollCalls lets a catalog that has restarted wait for most nodes to say that it has lost nothing.
 	RollCalls = Feature{since: 5}
+	// SecretRefs is the spec's `secrets`, with which it may refer to them.
+	SecretRefs = Feature{since: 5}
+	// SecuredRemains lets a deletion ask the nodes to archive what restores have left in quarantine.
+	SecuredRemains = Feature{since: 5}
+	// UnarchivedInstances lets a tombstone say that the archive may lack the last writes of the service's instances.
+	UnarchivedInstances = Feature{since: 5}
 )

@@ -14,16 +14,9 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/volume"
 )
-
-// OpenLedger opens the ledger of a volume that has been filled.
-func (r *Restorer) OpenLedger(head *volume.View, declared spec.Spec) (*ledger.Ledger, error) {
-	return founding.OpenLedger(head, declared, r.Operator.Peers.Gate())
-}
 
 // CarryLiveKeys takes them from the service's primary.
 func (m *Moment) CarryLiveKeys(ctx context.Context, into *ledger.Ledger) error {

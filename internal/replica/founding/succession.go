@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Succession asks that a running service go on from a staged volume.
@@ -36,10 +35,10 @@ var (
 )
 
 // OpenLedger opens the ledger of a volume that has no primary.
-func OpenLedger(head *volume.View, declared spec.Spec, gate *version.Gate) (*ledger.Ledger, error) {
+func OpenLedger(head *volume.View, declared spec.Spec) (*ledger.Ledger, error) {
 	return ledger.Open(head, ledger.Options{
 		KeepKeys: declared.Idempotency.Keys, KeepAnswers: declared.Idempotency.Answers,
 		QueueLifetime: declared.QueueLifetime(),
-		BudgetBytes:   declared.Limits.LedgerBytes, Random: rand.Reader, Gate: gate,
+		BudgetBytes:   declared.Limits.LedgerBytes, Random: rand.Reader,
 	})
 }

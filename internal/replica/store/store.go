@@ -40,7 +40,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // ErrClosed reports the use of a Store that has been closed.
@@ -62,8 +61,6 @@ type Config struct {
 	OnReleases func(*Releases)
 	// Crowded is [capture.Options.Crowded] for a primary.
 	Crowded func(stateBytes int64) bool
-	// Gate is the cluster's version.
-	Gate *version.Gate
 	// Index is set for a volume that has just been copied.
 	Index *patch.CopyIndex
 	// StandbyMemory is the node's.
