@@ -36,7 +36,8 @@ func BenchmarkAgainst(b *testing.B) {
 			for i, binary := range []string{withOurNetwork(b, *against), ""} {
 				deploying.Go(func() { builds[i] = deployForCost(b, level, binary) })
 			}
-			if deploying.Wait(); b.Failed() {
+			deploying.Wait()
+			if b.Failed() {
 				return
 			}
 			table.Notef("", "requests/s, unanswered; cores: primary's machine, node, app; gateway; writes' excess p50/p99; reads' p99; lateness")

@@ -237,7 +237,8 @@ func runLitestream(b *testing.B) archiveRun {
 	must(b, err)
 	Hold(b, usualWarmUp)
 	run := archiveRun{bytesPerWrite: store.measure(b, table, clients)}
-	if must(b, clients.Finish()); run.bytesPerWrite == 0 {
+	must(b, clients.Finish())
+	if run.bytesPerWrite == 0 {
 		b.Fatal("Litestream has uploaded nothing")
 	}
 	return run

@@ -67,7 +67,8 @@ func deployForCost(b *testing.B, level, binary string) hops {
 			h.backup = string(member.Node)
 		}
 	}
-	if h.primary, h.gateway = h.Primary(), costSite+"-1"; h.gateway == h.primary {
+	h.primary, h.gateway = h.Primary(), costSite+"-1"
+	if h.gateway == h.primary {
 		h.gateway = costSite + "-2"
 	}
 	awaitIndex(c, h.primary)

@@ -172,7 +172,8 @@ func (f *fleet) loseSite(name string, victim admin.NodeStatus) {
 	resumed := make([]time.Duration, len(tenants))
 	for i, tenant := range tenants {
 		writing.Go(func() {
-			if resumed[i] = tenant.ask(f.b.Context(), f.nodes[i%len(f.nodes)], true); resumed[i] != check.Forever {
+			resumed[i] = tenant.ask(f.b.Context(), f.nodes[i%len(f.nodes)], true)
+			if resumed[i] != check.Forever {
 				resumed[i] = time.Since(lost)
 			}
 		})

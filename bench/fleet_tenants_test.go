@@ -125,7 +125,8 @@ func (f *fleet) deployUpTo(services int) {
 	added := f.tenants[first:]
 	f.forEach(added, atOnce, "creating tenants", func(t *fleetTenant) error { return f.createTenant(t.name) })
 	deploy := func(t *fleetTenant) (err error) {
-		if *t, err = deployer(rig.Quaystall().With(rig.Spec{"name": t.name, "placement": "auto"}), t.home); err != nil {
+		*t, err = deployer(rig.Quaystall().With(rig.Spec{"name": t.name, "placement": "auto"}), t.home)
+		if err != nil {
 			return err
 		} else if t.ask(f.b.Context(), t.home, true) == check.Forever {
 			return fmt.Errorf("%s takes no write", t.name)
@@ -158,7 +159,8 @@ func (f *fleet) forEach(tenants []fleetTenant, atOnce int, what string, work fun
 		running.Go(func() error {
 			began := time.Now()
 			err := work(&tenants[i])
-			if took[i] = time.Since(began); err != nil {
+			took[i] = time.Since(began)
+			if err != nil {
 				Progressf("%s: %v", what, err)
 			} else if n := done.Add(1); n%500 == 0 {
 				Progressf("%s: %d of %d", what, n, len(tenants))

@@ -32,7 +32,8 @@ func BenchmarkHop(b *testing.B) {
 		for i := range builds {
 			all.Go(func() { do(i) })
 		}
-		if all.Wait(); b.Failed() {
+		all.Wait()
+		if b.Failed() {
 			b.FailNow()
 		}
 	}

@@ -53,7 +53,8 @@ func BenchmarkOverload(b *testing.B) {
 			b.Run(app.name+"/"+level, func(b *testing.B) {
 				defer CollectRarely()()
 				o := newOverload(b, app.spec.With(rig.Spec{"consistency": level}))
-				if o.capacity = *overloadCapacity; o.capacity == 0 {
+				o.capacity = *overloadCapacity
+				if o.capacity == 0 {
 					o.findCapacity("capacity")
 				}
 				if *overloadExcess {

@@ -51,7 +51,8 @@ func runStarved(b *testing.B, level string) {
 	spec := Quaystall().With(rig.Spec{"consistency": level, "placement": "manual"})
 	service := Deploy(c, spec, Seed(b, StateBytes()), starvedHome)
 	service.AwaitRedundant()
-	if c.Run("copy", "add", service.Name, "--site", starvedFar); !*nearCopy {
+	c.Run("copy", "add", service.Name, "--site", starvedFar)
+	if !*nearCopy {
 		c.Run("copy", "remove", service.Name, "--site", starvedNear)
 	}
 	primary := string(service.AwaitRedundant().Primary.Node)

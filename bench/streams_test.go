@@ -98,7 +98,8 @@ func measureStreams(b *testing.B, clients *load.Run, path string, floor time.Dur
 		if a.Kind != load.Write || !a.Succeeded() || a.Traits.Has(load.Replayed) || !counts(a.Due) {
 			continue
 		}
-		if sent[a.Ticket] = a.Sent; a.Traits.Has(load.OverSocket) {
+		sent[a.Ticket] = a.Sent
+		if a.Traits.Has(load.OverSocket) {
 			waits.replies = append(waits.replies, a.Done-a.Sent-floor)
 		} else {
 			waits.answers = append(waits.answers, a.Done-a.Sent-floor)

@@ -60,7 +60,8 @@ func (t *Table) Target(name, got, want string, met bool) {
 }
 
 func (t *Table) add(row [4]string) {
-	if t.rows = append(t.rows, row); t.AsTheyCome {
+	t.rows = append(t.rows, row)
+	if t.AsTheyCome {
 		Progressf("%s: %s", row[0], row[1])
 	}
 }

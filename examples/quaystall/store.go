@@ -81,10 +81,12 @@ func openStore(set settings) (_ *store, err error) {
 		return nil, err
 	}
 	s := &store{}
-	if s.writer, err = sql.Open("sqlite3", set.dsn("_txlock=immediate&_journal_mode="+url.QueryEscape(set.journal))); err != nil {
+	s.writer, err = sql.Open("sqlite3", set.dsn("_txlock=immediate&_journal_mode="+url.QueryEscape(set.journal)))
+	if err != nil {
 		return nil, err
 	}
-	if s.readers, err = sql.Open("sqlite3", set.dsn("_query_only=true")); err != nil {
+	s.readers, err = sql.Open("sqlite3", set.dsn("_query_only=true"))
+	if err != nil {
 		return nil, errors.Join(err, s.writer.Close())
 	}
 	s.writer.SetMaxOpenConns(1)
@@ -163,7 +165,8 @@ func (s *store) prepare() error {
 		{&s.permitScan, s.readers, `SELECT scan FROM permits JOIN bookings USING (ticket) WHERE id = ?`},
 	} {
 		var err error
-		if *p.stmt, err = p.db.Prepare(p.query); err != nil {
+		*p.stmt, err = p.db.Prepare(p.query)
+		if err != nil {
 			return err
 		}
 	}

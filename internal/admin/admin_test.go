@@ -517,7 +517,8 @@ func TestAServiceThatIsRecoveredToAHostThatItGaveUpCanBeDeployed(t *testing.T) {
 		await(t, string(name)+" has the record", func() bool { s, _ := node.Catalog.Service("shop"); return s.ID == recovered.ID && s.Release == 1 })
 	}
 	wantError(t, f.deployNamed("shop", both), admin.Conflict, "lost.example")
-	if old.ReservedHosts = old.Spec.Hosts; !errors.Is(c.PublishRelease(t.Context(), recovered.ID, old), catalog.ErrConflict) {
+	old.ReservedHosts = old.Spec.Hosts
+	if !errors.Is(c.PublishRelease(t.Context(), recovered.ID, old), catalog.ErrConflict) {
 		t.Error("the next release may claim another service's host")
 	}
 }
@@ -568,7 +569,8 @@ func TestOnlyANewSpecIsRefusedForARouteThatCannotBeMeant(t *testing.T) {
 		s.History[0].Source = mistaken
 	})
 	_, err = f.client.RollBack(t.Context(), "shop", admin.Rollback{To: 1}, func(operator.Progress) {})
-	if check(t, err); f.Host.State().History.Current().Source != mistaken {
+	check(t, err)
+	if f.Host.State().History.Current().Source != mistaken {
 		t.Error("it was not rolled back")
 	}
 }

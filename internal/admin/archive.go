@@ -145,7 +145,8 @@ func (a archives) originUnder(ctx context.Context, parent catalog.Service, name 
 		return nil, err
 	}
 	o.Guarding = parent
-	if o.Owner = archive.OwnerOf(parent).Instance(record); hasInstances(parent) {
+	o.Owner = archive.OwnerOf(parent).Instance(record)
+	if hasInstances(parent) {
 		o.Parent, err = a.Restorer.Find(ctx, parent)
 	}
 	return o, err

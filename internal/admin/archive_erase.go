@@ -23,7 +23,8 @@ func (a archives) erase(r *http.Request, source ArchiveSource) (struct{}, error)
 	}
 	isForgottenKey := id.IsInstance(origin.Name) && record.ID.Incarnation == 0 && origin.Owner.Since != 0
 	if isForgottenKey { // Its record went with its service's directory.
-		if origin.Owner, err = a.ownerOfForgotten(r, origin); err != nil {
+		origin.Owner, err = a.ownerOfForgotten(r, origin)
+		if err != nil {
 			return struct{}{}, err
 		}
 	}

@@ -56,7 +56,8 @@ func TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty(t *testing.T) {
 				record = testkit.Must(f.Nodes["b"].Catalog.Reincarnate(t.Context(), record.ID, "b"))
 			}
 			for _, node := range f.Nodes {
-				if check(t, node.Catalog.Learn(record)); test.has == "queue" {
+				check(t, node.Catalog.Learn(record))
+				if test.has == "queue" {
 					node.Server.Queue = strangersQueue{node.Server.Queue}
 				}
 			}

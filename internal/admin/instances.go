@@ -160,7 +160,8 @@ func (a instancesAPI) addStatus(ctx context.Context, parent catalog.Service, to 
 		return
 	}
 	all := a.Instances.Status(ctx, parent)
-	if to.Instances = &all; len(all.Failed) > 0 {
+	to.Instances = &all
+	if len(all.Failed) > 0 {
 		to.Warnings = append(to.Warnings, status.Standing{
 			Release: to.Release, Instances: all.Count, Current: all.Current, Failed: all.Failed, Halted: all.Halted,
 		}.DescribeFailures(parent.ID.Name))
@@ -192,7 +193,8 @@ func (a instancesAPI) awaitSweep(
 		default:
 			reached.Done, reached.Total = int64(cmp.Or(s.Settled, s.Current)), int64(s.Instances)
 		}
-		if progress(reached); !stall.Advances(reached) && stall.Over() {
+		progress(reached)
+		if !stall.Advances(reached) && stall.Over() {
 			return nil, errorf(Failed, "release %d runs in %d of %d instances, and has reached no other for %v. They get it "+
 				"once they answer; see `driftwell status %s`", wanted.Number, reached.Done, reached.Total, stall.Patience, name)
 		}

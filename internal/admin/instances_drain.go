@@ -45,7 +45,8 @@ func (a instancesAPI) awaitLeaving(
 			gone.Done = gone.Total - int64(len(leaving))
 			err = fmt.Errorf("%d are left, such as %s", len(leaving), leaving[0])
 		}
-		if progress(gone); !stall.Advances(gone) && stall.Over() {
+		progress(gone)
+		if !stall.Advances(gone) && stall.Over() {
 			return errorf(Conflict, "%s is draining, but no instance has left it for %v (%v); "+
 				"see `driftwell status`, and drain again to go on waiting", node, stall.Patience, err)
 		}

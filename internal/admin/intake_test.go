@@ -60,7 +60,8 @@ func TestAnImageIsSentOnlyIfTheNodeLacksItOrTheTenantHasNeverSentIt(t *testing.T
 	}{{alice, "a", true}, {alice, "a", false}, {f, "a", false}, {bob, "a", true}, {alice, "b", true}, {f, "c", true}} {
 		sent, sawSending := context.WithCancel(t.Context())
 		deployed, err := step.by.deployWatched(fmt.Sprint("shop", i), step.at, "sending the image", sawSending)
-		if check(t, err); (sent.Err() != nil) != step.sends {
+		check(t, err)
+		if (sent.Err() != nil) != step.sends {
 			t.Errorf("deploy %d: sending the image should be %t", i, step.sends)
 		}
 		for _, node := range f.Nodes {

@@ -69,7 +69,8 @@ func (s *Server) awaitErasure(ctx context.Context, node id.Node, left []catalog.
 	for began := time.Now(); ; {
 		asking, cancel := context.WithTimeout(ctx, peerTimeout)
 		k, err := peer.CallJSON[kept](asking, s.Peers, node, methodKept, struct{}{})
-		if cancel(); err == nil && !k.Unlisted {
+		cancel()
+		if err == nil && !k.Unlisted {
 			left = nil
 			for _, service := range k.Unerased {
 				left = append(left, catalog.Service{ID: service})

@@ -68,7 +68,8 @@ func (p *Proxy) watch() {
 	for notify.Sleep(p.ctx, proxyCheck) {
 		ctx, cancel := context.WithTimeout(p.ctx, proxyCheck)
 		fitness, err := p.client.askFitness(ctx, *p.address.Load())
-		if cancel(); err != nil || !fitness.InTouch {
+		cancel()
+		if err != nil || !fitness.InTouch {
 			p.reconsider()
 		}
 	}
@@ -98,7 +99,8 @@ func (p *Proxy) openAt(ctx context.Context, address string) (stream.Conn, error)
 	defer cancel()
 	go func() {
 		for notify.Sleep(ctx, proxyDoubt) {
-			if p.reconsider(); *p.address.Load() != address {
+			p.reconsider()
+			if *p.address.Load() != address {
 				cancel()
 			}
 		}

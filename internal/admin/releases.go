@@ -200,7 +200,8 @@ func (s *Server) seal(name string, rollout Rollout, request release.Request) (_ 
 		return request, errorf(Invalid, "the request needs an id of up to %d bytes", maxRequestIDBytes)
 	}
 	request.ID, request.Unrehearsed, request.Forced = rollout.ID, rollout.Unrehearsed, rollout.Force
-	if request.Set, err = s.Vault.Seal(name, rollout.Secrets); err != nil {
+	request.Set, err = s.Vault.Seal(name, rollout.Secrets)
+	if err != nil {
 		return request, errorf(Invalid, "%v", err)
 	}
 	return request, nil

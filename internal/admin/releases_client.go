@@ -18,7 +18,8 @@ func (c *Client) Releases(ctx context.Context, name string) ([]Release, error) {
 
 // RollBack returns once an earlier release's image and spec are serving again.
 func (c *Client) RollBack(ctx context.Context, name string, request Rollback, progress func(operator.Progress)) (Deployed, error) {
-	if request.ID = rand.Text(); request.To == 0 {
+	request.ID = rand.Text()
+	if request.To == 0 {
 		releases, err := c.Releases(ctx, name)
 		if err != nil {
 			return Deployed{}, err

@@ -138,7 +138,8 @@ func awaitFlush(
 // checkReplacing is the last look before the service is stopped. Building the volume may have taken hours.
 func (x *restoration) checkReplacing(ctx context.Context) (err error) {
 	old := x.moment.Record.ID
-	if x.declared, _, err = x.admit(ctx, x.Deployment); err != nil {
+	x.declared, _, err = x.admit(ctx, x.Deployment)
+	if err != nil {
 		return err
 	}
 	if _, err := x.nextHistory(); err != nil {

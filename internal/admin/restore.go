@@ -101,13 +101,15 @@ func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Re
 	// A history takes an ID that it knows for a repeat, and would go on with a spec that has not been admitted.
 	request.Deployment.ID = rand.Text()
 	x := &restoration{archives: a, Restoration: request, r: r, progress: progress}
-	if x.givenSecrets = request.Deployment.Secrets; x.Blank {
+	x.givenSecrets = request.Deployment.Secrets
+	if x.Blank {
 		return x.makeBlank(r.Context())
 	}
 	if err := x.check(r.Context()); err != nil {
 		return Restored{}, err
 	}
-	if x.staged, err = a.Restorer.Stage(x.owner); err != nil {
+	x.staged, err = a.Restorer.Stage(x.owner)
+	if err != nil {
 		return Restored{}, err
 	}
 	defer x.staged.Discard()
@@ -126,7 +128,8 @@ func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Re
 
 // check refuses all that it can before any work is done.
 func (x *restoration) check(ctx context.Context) (err error) {
-	if x.moment, _, err = x.archives.moment(x.r, x.Moment); err != nil {
+	x.moment, _, err = x.archives.moment(x.r, x.Moment)
+	if err != nil {
 		return err
 	}
 	m, request := x.moment, &x.Deployment
@@ -138,7 +141,8 @@ func (x *restoration) check(ctx context.Context) (err error) {
 	}
 	request.Tenant, request.ImageBytes = cmp.Or(request.Tenant, m.Code.Tenant), math.MaxInt64
 	request.Import, request.Restore = false, false
-	if x.declared, x.owner, err = x.admit(ctx, *request); err != nil {
+	x.declared, x.owner, err = x.admit(ctx, *request)
+	if err != nil {
 		return err
 	}
 	if self, _ := x.Catalog.Node(x.self); !x.declared.AllowsSite(self.Site) {
@@ -206,7 +210,8 @@ func errNotStopped(name string, why error) error {
 
 // prepare builds the volume, with the keys that have run since, and stores the image.
 func (x *restoration) prepare(ctx context.Context) (err error) {
-	if x.history, err = x.moment.Fill(ctx, x.staged, x.progress); err != nil {
+	x.history, err = x.moment.Fill(ctx, x.staged, x.progress)
+	if err != nil {
 		return err
 	}
 	_, noLayers := x.staged.Head.Lookup(volume.RootInode, layers.Dir)
@@ -226,7 +231,8 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	if err := x.checkFiles(x.Deployment, x.declared); err != nil || x.Fork {
 		return err
 	}
-	if x.ledger, err = founding.OpenLedger(x.staged.Head, x.declared); err != nil {
+	x.ledger, err = founding.OpenLedger(x.staged.Head, x.declared)
+	if err != nil {
 		return err
 	}
 	if err := x.excuseKeys(ctx, x.carryKeys(ctx)); err != nil {

@@ -157,7 +157,8 @@ func (s *shares) begin(token string, call running) bool {
 func (s *shares) end(token string, call running) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tokens[token] = (running{s.tokens[token].calls - call.calls, s.tokens[token].bodies - call.bodies}); s.tokens[token].calls == 0 {
+	s.tokens[token] = (running{s.tokens[token].calls - call.calls, s.tokens[token].bodies - call.bodies})
+	if s.tokens[token].calls == 0 {
 		delete(s.tokens, token)
 	}
 }

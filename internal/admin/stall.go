@@ -49,7 +49,8 @@ func watch(w http.ResponseWriter, r *http.Request, handler http.Handler, p patie
 	body := &timedBody{r.Body, ctx, allowance{p.reading, p.reading, stalled}}
 	out := &timedWriter{w, allowance{p.writing, p.writing, stalled}}
 	r = r.WithContext(ctx)
-	if r.Body = body; r.Method == http.MethodGet && r.ProtoMajor > 1 {
+	r.Body = body
+	if r.Method == http.MethodGet && r.ProtoMajor > 1 {
 		_ = body.Close() // or it could fill the stream's buffer for as long as the call lasts
 	}
 	handler.ServeHTTP(out, r)

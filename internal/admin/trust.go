@@ -106,7 +106,8 @@ func (c *Client) surveyRevocations(ctx context.Context, needsMost bool) error {
 	}
 	config := c.config
 	config.Revoked = slices.Concat(known.revoked, news)
-	if c.surveyed, c.heard = time.Now(), heard; len(news) > 0 {
+	c.surveyed, c.heard = time.Now(), heard
+	if len(news) > 0 {
 		c.trust.Store(newTrust(config))
 		known.http.CloseIdleConnections()
 		if c.OnRevoked != nil {

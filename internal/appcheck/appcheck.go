@@ -134,7 +134,8 @@ func (f *Finding) record(outcome Outcome, detail string) {
 		f.Detail += " " + detail
 	}
 	if outcome.worseThan(f.Outcome) {
-		if f.Outcome = outcome; !keepsBoth {
+		f.Outcome = outcome
+		if !keepsBoth {
 			f.Detail = detail
 		}
 	}
@@ -284,7 +285,8 @@ func (t *trial) hold(ctx context.Context, cfg Config, steps []func(context.Conte
 	t.writeShown = make([]bool, len(t.writes))
 	t.suspect, t.lastRound = make([]bool, len(t.writes)), rounds
 	t.firstChanges = map[string]*capture.Tampering{}
-	if t.stage, err = newStage(ctx, cfg, t.syncs); err != nil {
+	t.stage, err = newStage(ctx, cfg, t.syncs)
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, t.close()) }()

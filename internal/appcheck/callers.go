@@ -44,7 +44,8 @@ func withhold(header http.Header, names []string) {
 		others := slices.DeleteFunc(strings.Split(header.Get("Cookie"), ";"), func(pair string) bool {
 			return strings.HasPrefix(strings.TrimSpace(pair), cookie+"=")
 		})
-		if header.Set("Cookie", strings.TrimSpace(strings.Join(others, ";"))); header.Get("Cookie") == "" {
+		header.Set("Cookie", strings.TrimSpace(strings.Join(others, ";")))
+		if header.Get("Cookie") == "" {
 			header.Del("Cookie")
 		}
 	}
@@ -61,14 +62,16 @@ func (t *trial) tryCallers(a *app.App) {
 		var others []string
 		for _, name := range credentials(header) {
 			without := header.Clone()
-			if withhold(without, []string{name}); slices.Equal(binding.Credentials(without), binding.Credentials(header)) {
+			withhold(without, []string{name})
+			if slices.Equal(binding.Credentials(without), binding.Credentials(header)) {
 				others = append(others, name)
 			}
 		}
 		hasLogin = hasLogin || !slices.Equal(binding.Credentials(header), binding.Credentials(nil))
 		send := func(without ...string) *answer {
 			sender := t.client.clone()
-			if sender.withheld = without; i < len(t.reads) {
+			sender.withheld = without
+			if i < len(t.reads) {
 				return sender.send(a, sample, 1)
 			}
 			n++

@@ -73,7 +73,8 @@ func (c client) build(s Sample, n int) *exchange.Request {
 		req.URI += "?" + fill(query, func(value string) string { return url.QueryEscape(c.credential(value)) })
 	}
 	for name, value := range s.Headers {
-		if req.Header.Set(name, fill(value, c.credential)); http.CanonicalHeaderKey(name) == "Host" {
+		req.Header.Set(name, fill(value, c.credential))
+		if http.CanonicalHeaderKey(name) == "Host" {
 			req.Host = value
 		}
 	}
@@ -175,7 +176,8 @@ func (c client) credential(value string) string {
 // remember keeps the cookies of the answer to a write, and its values if it succeeded.
 func (c client) remember(a *answer) {
 	for _, cookie := range (&http.Response{Header: a.header}).Cookies() {
-		if c.cookies[cookie.Name] = cookie.Value; cookie.MaxAge < 0 {
+		c.cookies[cookie.Name] = cookie.Value
+		if cookie.MaxAge < 0 {
 			delete(c.cookies, cookie.Name)
 		}
 	}

@@ -75,7 +75,8 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if report.addUntried(cfg.Spec); cfg.Spec.WantsEarlyStart() {
+	report.addUntried(cfg.Spec)
+	if cfg.Spec.WantsEarlyStart() {
 		err = report.tryEarlyStart(ctx, cfg)
 	}
 	return report, err

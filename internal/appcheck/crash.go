@@ -101,14 +101,17 @@ func (t *trial) submitFirst(ctx context.Context, write Sample) (reply *answer, e
 		return t.keep(now)
 	}
 	var run firstRun
-	if run.before, err = snapshot(); err != nil {
+	run.before, err = snapshot()
+	if err != nil {
 		return nil, err
 	}
 	submit := func() { reply = t.client.submit(t.primary, write, 1) }
-	if run.moments, err = t.record(ctx, submit, func() *span { return nil }, false); err != nil {
+	run.moments, err = t.record(ctx, submit, func() *span { return nil }, false)
+	if err != nil {
 		return nil, err
 	}
-	if run.after, err = snapshot(); err == nil && len(run.moments) > 0 {
+	run.after, err = snapshot()
+	if err == nil && len(run.moments) > 0 {
 		t.firstRuns = append(t.firstRuns, run)
 	}
 	return reply, err
@@ -175,10 +178,12 @@ func (t *trial) tryFirstRun(ctx context.Context, run firstRun, deadline time.Tim
 		return nil
 	}
 	var around span
-	if around.before, err = t.readFresh(ctx, run.before, afterAnswer); err != nil {
+	around.before, err = t.readFresh(ctx, run.before, afterAnswer)
+	if err != nil {
 		return err
 	}
-	if around.after, err = t.readFresh(ctx, run.after, afterAnswer); err != nil {
+	around.after, err = t.readFresh(ctx, run.after, afterAnswer)
+	if err != nil {
 		return err
 	}
 	for i := range run.moments {

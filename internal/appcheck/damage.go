@@ -86,7 +86,8 @@ func (n noise) fit(got *answer, sound []*answer) fit {
 		return showsLess
 	}
 	for _, part := range n.steadyParts(got) {
-		if allowed[part]--; allowed[part] < 0 {
+		allowed[part]--
+		if allowed[part] < 0 {
 			return showsOther
 		}
 	}

@@ -113,12 +113,14 @@ func (t *trial) startEarly(ctx context.Context, wait time.Duration) (shown []*an
 	visit, running := waiting.Expect(t.primary.MayOwnThread), make(chan error, 1)
 	go func() { running <- t.primary.Run() }() // Even that may wait for the state.
 	t.holdVisit(ctx, visit, wait)
-	if t.mount, t.head, err = waiting.Promote(); err != nil {
+	t.mount, t.head, err = waiting.Promote()
+	if err != nil {
 		visit.Refuse()
 		return nil, errors.Join(err, <-running, t.primary.Close())
 	}
 	t.closers = append(t.closers, t.mount.Close, t.primary.Close)
-	if visit.End(); <-running == nil && t.primary.WaitHealthy(ctx) == nil { // A node would start any other afresh.
+	visit.End()
+	if <-running == nil && t.primary.WaitHealthy(ctx) == nil { // A node would start any other afresh.
 		shown = t.readAll(t.primary)
 	}
 	return shown, nil

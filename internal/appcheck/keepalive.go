@@ -52,7 +52,8 @@ func (t *trial) tryKeepAlive(ctx context.Context, a *app.App) {
 	for _, port := range slices.Compact(ports) {
 		found.record(t.tryKeepAliveAt(ctx, a, port))
 	}
-	if t.KeepAlive = found.Outcome == Passed; t.cfg.Spec.KeepAlive {
+	t.KeepAlive = found.Outcome == Passed
+	if t.cfg.Spec.KeepAlive {
 		t.find(KeepsAlive, found.Outcome, found.Detail)
 	}
 }

@@ -50,7 +50,8 @@ type noise struct {
 
 // learn takes two answers to one read of the same data.
 func (n *noise) learn(a, b *answer) {
-	if n.headers = append(n.headers, n.differingHeaders(a, b)...); a.body == b.body {
+	n.headers = append(n.headers, n.differingHeaders(a, b)...)
+	if a.body == b.body {
 		return
 	}
 	for g := n.grain; g < grains; g++ {

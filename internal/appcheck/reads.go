@@ -32,7 +32,8 @@ func (t *trial) tryReads(ctx context.Context) error {
 	}
 	defer now.Close()
 	return t.withSuccessor(ctx, now, asReader, func(next *successor) error {
-		if t.changed, err = next.changesAtStart(now); err != nil {
+		t.changed, err = next.changesAtStart(now)
+		if err != nil {
 			return err
 		}
 		atStart := t.changed
@@ -85,7 +86,8 @@ func (t *trial) tryRead(next *successor, read Sample) error {
 	var changes [2]*capture.Tampering
 	for i := range changes {
 		var err error
-		if changes[i], err = t.changeDuring(next, func() { t.client.send(next.App, read, 1) }); err != nil {
+		changes[i], err = t.changeDuring(next, func() { t.client.send(next.App, read, 1) })
+		if err != nil {
 			return err
 		}
 	}
@@ -135,7 +137,8 @@ func (t *trial) reportUnserved() {
 			t.note("The app answered the sample read " + read.Request + " with 404 every time.")
 			continue
 		}
-		if t.readsArePure = false; len(t.cfg.Spec.Reads) > 0 {
+		t.readsArePure = false
+		if len(t.cfg.Spec.Reads) > 0 {
 			t.find(PureReads, Untested,
 				fmt.Sprintf("The app turned down %s every time. List a read that it serves in its place.", read.Request))
 		}

@@ -86,11 +86,13 @@ func (s *stage) openRuntime(context.Context) error {
 
 func (s *stage) openVolume(ctx context.Context) (err error) {
 	options := volume.Options{QuotaBytes: s.cfg.Spec.Resources.DiskBytes}
-	if s.volume, err = volume.Create(disk.OS{}, filepath.Join(s.cfg.Dir, "volume"), options); err != nil {
+	s.volume, err = volume.Create(disk.OS{}, filepath.Join(s.cfg.Dir, "volume"), options)
+	if err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.volume.Close)
-	if s.head, err = s.volume.Head(); err != nil {
+	s.head, err = s.volume.Head()
+	if err != nil {
 		return err
 	}
 	contents := layout.Contents{Spec: s.cfg.Spec, Image: s.cfg.Image}
@@ -110,7 +112,8 @@ func (s *stage) startPrimary(ctx context.Context, syncs *syncTrap) (err error) {
 	}
 	s.closers = append(s.closers, s.mount.Close)
 	s.launcher.Untried, s.launcher.ChecksProtocol = true, true
-	if s.primary, err = s.start(ctx, s.mount, s.head, syncs); err != nil {
+	s.primary, err = s.start(ctx, s.mount, s.head, syncs)
+	if err != nil {
 		return err
 	}
 	s.launcher.Untried, s.launcher.ChecksProtocol = false, false
@@ -217,7 +220,8 @@ type successor struct {
 // Unless it stands for a reader, it finds the disposable files empty.
 func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string, use func(*successor) error) (err error) {
 	next := new(successor)
-	if next.view, err = s.volume.ViewAt(at.Version()); err != nil {
+	next.view, err = s.volume.ViewAt(at.Version())
+	if err != nil {
 		return err
 	}
 	defer next.view.Close()
@@ -228,7 +232,8 @@ func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string,
 	}
 	s.successors++
 	options := app.ForLayers(s.launcher.Spec, capture.Options{Follow: true, Disposable: s.cfg.Spec.Disposable})
-	if next.mount, err = capture.New(filepath.Join(s.cfg.Dir, fmt.Sprint("successor-", s.successors)), next.view, options); err != nil {
+	next.mount, err = capture.New(filepath.Join(s.cfg.Dir, fmt.Sprint("successor-", s.successors)), next.view, options)
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, next.mount.Close()) }()
@@ -243,7 +248,8 @@ func (s *stage) restart(ctx context.Context, next *successor, when string) (err 
 	if err := next.stop(); err != nil {
 		return err
 	}
-	if next.App, err = s.start(ctx, next.mount, next.view, nil); errors.As(err, &unhealthyError{}) {
+	next.App, err = s.start(ctx, next.mount, next.view, nil)
+	if errors.As(err, &unhealthyError{}) {
 		return &recoveryError{when, err}
 	}
 	return err

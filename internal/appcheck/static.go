@@ -207,7 +207,8 @@ func (s *survey) listImage() error {
 		}
 		info, err := entry.Info()
 		if err == nil && info.Mode().IsRegular() {
-			if s.files = append(s.files, "/"+name); info.Mode()&0o111 != 0 {
+			s.files = append(s.files, "/"+name)
+			if info.Mode()&0o111 != 0 {
 				s.programs = append(s.programs, "/"+name)
 			}
 		}

@@ -103,7 +103,8 @@ func (t *trial) trySync(ctx context.Context, write Sample) (changed bool, err er
 	}
 	for i, read := range t.reads {
 		var ticking noise
-		if ticking.learn(earlier[i], before[i]); !t.covered[i].shown() || ticking.differ(before[i], seen[i].primary) == nil {
+		ticking.learn(earlier[i], before[i])
+		if !t.covered[i].shown() || ticking.differ(before[i], seen[i].primary) == nil {
 			continue
 		}
 		changed = true
@@ -121,7 +122,8 @@ func (t *trial) trySync(ctx context.Context, write Sample) (changed bool, err er
 
 // holdWrite sends a write, and then the reads, while no sync returns. After that it saves the files at each sync.
 func (t *trial) holdWrite(ctx context.Context, write Sample) (held heldWrite, err error) {
-	if held.synced, err = t.cut(ctx, true); err != nil {
+	held.synced, err = t.cut(ctx, true)
+	if err != nil {
 		return held, err
 	}
 	var asked []*pending

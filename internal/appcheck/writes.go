@@ -58,7 +58,8 @@ func (t *trial) tryWrites(ctx context.Context) error {
 		return err
 	}
 	defer before.Close()
-	if t.first, err = t.readFresh(ctx, before, afterAnswer); err != nil {
+	t.first, err = t.readFresh(ctx, before, afterAnswer)
+	if err != nil {
 		return err
 	}
 	if _, err := t.readLive(ctx); err != nil {
@@ -196,7 +197,8 @@ func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 			return err
 		}
 		again, err := t.compare(ctx, now)
-		if now.Close(); err != nil {
+		now.Close()
+		if err != nil {
 			return err
 		}
 		if again[read].lost() == nil {

@@ -32,7 +32,8 @@ func TestAClockThatIsSetBackDoesNotReorderASeries(t *testing.T) {
 	want := []applog.Line{line("b", 1, 1), line("a", 1, 2), line("b", 2, 900), line("b", 3, 3), line("a", 2, 4)}
 	got := slices.Clone(want)
 	slices.Reverse(got)
-	if applog.Sort(got); !slices.Equal(got, want) {
+	applog.Sort(got)
+	if !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
 }

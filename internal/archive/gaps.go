@@ -76,7 +76,8 @@ func (s *Survey) Judge(ctx context.Context, o Owner, now time.Time) error {
 			w.pass(snapshot)
 		}
 	}
-	if s.Gaps = w.gaps; lastOf(w.snapshots, Base, endOfLog).Index < lastOf(w.snapshots, Start, endOfLog).Index {
+	s.Gaps = w.gaps
+	if lastOf(w.snapshots, Base, endOfLog).Index < lastOf(w.snapshots, Start, endOfLog).Index {
 		s.addDamage(w.damaged(w.object("snapshots"), errors.New("the last base is missing, or is still being uploaded")))
 	}
 	return nil
@@ -128,7 +129,8 @@ func (w *gapWalk) enter(ctx context.Context, next inventory, o Owner) error {
 		return nil
 	}
 	from, why, err := next.gapAfter(ctx, previous, o)
-	if w.reach = 0; !w.isResumedAt(first) {
+	w.reach = 0
+	if !w.isResumedAt(first) {
 		w.beginGap(from, why)
 	}
 	return err

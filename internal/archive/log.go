@@ -68,7 +68,8 @@ func (l *storedLog) open(ctx context.Context, s Segment) error {
 		return damage
 	}
 	c, err := l.timeline.readSegment(ctx, s)
-	if l.opened[s] = err; err != nil {
+	l.opened[s] = err
+	if err != nil {
 		return err
 	}
 	for _, stored := range c.entries {

@@ -121,7 +121,8 @@ type watched struct {
 
 func (w *watched) Read(p []byte) (int, error) {
 	n, err := w.from.Read(p)
-	if notify.Progress(w.ctx)(); w.onRead != nil {
+	notify.Progress(w.ctx)()
+	if w.onRead != nil {
 		w.onRead(n)
 	}
 	if err = cmp.Or(err, context.Cause(w.ctx)); err != nil && err != io.EOF { //nolint:errorlint // Readers return it bare.
@@ -144,7 +145,8 @@ func (a Archive) read(ctx context.Context, name string, onRead func(bytes int), 
 	defer func() { _ = content.Close() }() // it was only read
 	stored, plain := &watched{ctx: ctx, from: content, onRead: onRead}, &watched{ctx: ctx}
 	opened, err := age.Decrypt(stored, lock{a.Key, name})
-	if plain.err = err; err == nil {
+	plain.err = err
+	if err == nil {
 		err = Decompress(opened, func(r io.Reader) error {
 			plain.from = r
 			if err := use(plain); err != nil {

@@ -67,7 +67,8 @@ func (a Archive) Plan(ctx context.Context, name string, at time.Time) (Plan, err
 		}
 		if anchor := lastBefore(snapshots, at, func(s Snapshot) int64 { return s.Time.UnixNano() }); anchor >= 0 {
 			p, err := t.plan(ctx, snapshots, anchor, at)
-			if p.IsNewest = successor.Name == ""; err == nil && p.EndsAt != 0 && !p.IsNewest {
+			p.IsNewest = successor.Name == ""
+			if err == nil && p.EndsAt != 0 && !p.IsNewest {
 				err = p.bridge(ctx, at, successor, resumed)
 			}
 			return p, err
@@ -206,7 +207,8 @@ func (t Timeline) lacksBase() error {
 
 // route finds the steps to the plan's point, and their segments.
 func (p *Plan) route(ctx context.Context, snapshots []Snapshot) (err error) {
-	if p.steps, err = p.Timeline.stepsTo(ctx, snapshots, p.Index); err != nil {
+	p.steps, err = p.Timeline.stepsTo(ctx, snapshots, p.Index)
+	if err != nil {
 		return err
 	}
 	held := 0
@@ -217,7 +219,8 @@ func (p *Plan) route(ctx context.Context, snapshots []Snapshot) (err error) {
 			return err
 		}
 		var reach id.Index
-		if s.segments, reach = chain(segments, s.snapshot.Index); reach < s.through {
+		s.segments, reach = chain(segments, s.snapshot.Index)
+		if reach < s.through {
 			if lastOf(snapshots, Start, p.Index).Index > reach {
 				return p.Timeline.lacksBase()
 			}

@@ -69,7 +69,8 @@ func (t Timeline) newSearch(ctx context.Context, snapshots []Snapshot, anchor in
 // that may have been deposed, so a cut after it in the log may be older.
 func (s *search) passNext(ctx context.Context) (err error) {
 	i := slices.IndexFunc(s.snapshots, func(later Snapshot) bool { return later.Index > s.next.Index })
-	if s.next = (Snapshot{Point: Point{Index: endOfLog}}); i >= 0 {
+	s.next = (Snapshot{Point: Point{Index: endOfLog}})
+	if i >= 0 {
 		s.next = s.snapshots[i]
 	}
 	s.segments, err = s.timeline.segments(ctx, s.anchor.Index, s.next.Index)
@@ -159,7 +160,8 @@ func (s *search) explain(ctx context.Context, p *Plan, why string) error {
 		return err
 	}
 	if why == whyUndated {
-		if p.Undated = uint64(max(following.Version, s.last.Version+1) - s.last.Version); following.endsCut {
+		p.Undated = uint64(max(following.Version, s.last.Version+1) - s.last.Version)
+		if following.endsCut {
 			p.Undated--
 		}
 	}
@@ -174,11 +176,13 @@ func (s *search) explain(ctx context.Context, p *Plan, why string) error {
 
 // lookBack gives the plan the last point, and the time of the last that its own primary has dated.
 func (s *search) lookBack(ctx context.Context, p *Plan) error {
-	if p.Point, p.Proven = s.last.Point, s.last.Time; s.last.byPrimary {
+	p.Point, p.Proven = s.last.Point, s.last.Time
+	if s.last.byPrimary {
 		return nil
 	}
 	e, err := s.seek(ctx, s.last.Index, -1, func(e logged) bool { return e.byPrimary })
-	if p.Proven = e.Time; e.Index <= s.anchor.Index {
+	p.Proven = e.Time
+	if e.Index <= s.anchor.Index {
 		p.Proven = s.anchor.Time
 	}
 	return err

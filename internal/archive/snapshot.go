@@ -114,7 +114,8 @@ func (t Timeline) End(ctx context.Context) (end End, _ error) {
 	end.Recorded, _ = records.last(ended)
 	end.First, end.IsRemoved = snapshots[0].Point, records.isRemoved()
 	base, start := lastOf(snapshots, Base, endOfLog), lastOf(snapshots, Start, endOfLog)
-	if end.BaseRelease = base.Release; base.Index >= start.Index {
+	end.BaseRelease = base.Release
+	if base.Index >= start.Index {
 		end.BaseAt = base.Time
 	}
 	if start.Index > 0 && lastOf(snapshots, Base, start.Index-1).Kind != "" {
@@ -124,7 +125,8 @@ func (t Timeline) End(ctx context.Context) (end End, _ error) {
 	end.Through = max(start.Index, snapshots[0].Index)
 	seen := 0
 	err = t.visitSegments(ctx, endOfLog, func(s Segment) bool {
-		if seen++; seen == 1 && s.First > base.Index {
+		seen++
+		if seen == 1 && s.First > base.Index {
 			end.Cost = s.Cost
 		}
 		end.Through = max(end.Through, s.Last)

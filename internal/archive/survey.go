@@ -78,10 +78,12 @@ func (a Archive) survey(ctx context.Context, timelines []Timeline) (survey Surve
 	for _, t := range slices.Backward(timelines) {
 		found := inventory{Timeline: t}
 		// A start is stored before its segments, so this order shows no segment without its start.
-		if found.runs, err = survey.countSegments(ctx, t); err != nil {
+		found.runs, err = survey.countSegments(ctx, t)
+		if err != nil {
 			return survey, err
 		}
-		if found.snapshots, err = t.snapshots(ctx); err != nil {
+		found.snapshots, err = t.snapshots(ctx)
+		if err != nil {
 			return survey, err
 		}
 		if err := found.readRecords(ctx); err != nil {
@@ -100,10 +102,12 @@ func (a Archive) survey(ctx context.Context, timelines []Timeline) (survey Surve
 // readRecords follows the listings, so it has the record of any pruning that those have met. It forgets what that
 // pruning has yet to remove.
 func (found *inventory) readRecords(ctx context.Context) (err error) {
-	if found.release, err = found.lastSoundRelease(ctx); err != nil {
+	found.release, err = found.lastSoundRelease(ctx)
+	if err != nil {
 		return err
 	}
-	if found.beginning, err = found.Beginning(ctx); err != nil {
+	found.beginning, err = found.Beginning(ctx)
+	if err != nil {
 		return err
 	}
 	found.records, err = found.Timeline.records(ctx)
@@ -151,12 +155,14 @@ func (s *Survey) add(found inventory) {
 	s.noteLostBases(found)
 	s.checkRecords(found)
 	for _, snapshot := range found.snapshots {
-		if s.Bytes += snapshot.Bytes; snapshot.Kind != Base || snapshot.Index <= reach {
+		s.Bytes += snapshot.Bytes
+		if snapshot.Kind != Base || snapshot.Index <= reach {
 			continue
 		}
 		span := Span{Incarnation: found.Service.Incarnation, From: snapshot.Time}
 		span.To, reach = found.spanFrom(snapshot)
-		if s.Spans = append(s.Spans, span); last > reach && len(s.Damage) < maxDamage && !found.startsAfter(reach) {
+		s.Spans = append(s.Spans, span)
+		if last > reach && len(s.Damage) < maxDamage && !found.startsAfter(reach) {
 			s.Damage = append(s.Damage, found.lacks(reach+1).Error())
 		}
 	}

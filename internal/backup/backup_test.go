@@ -199,7 +199,8 @@ func TestAnUploadThatNeverBeganSparesTheLastBackup(t *testing.T) {
 
 			store := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(env["AWS_ENDPOINT_URL_S3"])))
 			front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if t.Log(r.Method, r.URL); !r.URL.Query().Has("uploads") {
+				t.Log(r.Method, r.URL)
+				if !r.URL.Query().Has("uploads") {
 					store.ServeHTTP(w, r)
 					return
 				}

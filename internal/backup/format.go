@@ -144,7 +144,8 @@ func (r *Reader) next() (plain []byte, err error) {
 	if err := r.fill(r.frame[lengthBytes : end+sha256.Size]); err != nil {
 		return nil, err
 	}
-	if r.sum.add(r.frame[:end]); !bytes.Equal(r.sum[:], r.frame[end:end+sha256.Size]) {
+	r.sum.add(r.frame[:end])
+	if !bytes.Equal(r.sum[:], r.frame[end:end+sha256.Size]) {
 		return nil, r.damaged("does not match its checksum")
 	}
 	if length == 0 {
@@ -153,7 +154,8 @@ func (r *Reader) next() (plain []byte, err error) {
 		}
 		return nil, io.EOF
 	}
-	if r.buffer, err = r.decoder.DecodeAll(r.frame[lengthBytes:end], r.buffer[:0]); err != nil {
+	r.buffer, err = r.decoder.DecodeAll(r.frame[lengthBytes:end], r.buffer[:0])
+	if err != nil {
 		return nil, r.damaged("cannot be decompressed")
 	}
 	r.offset += int64(end + sha256.Size)

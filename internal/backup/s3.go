@@ -212,7 +212,8 @@ func (f *flight) outlastStalls(ctx context.Context, put func(context.Context)) {
 		watched, done := notify.WithStallTimeout(ctx, partStallTimeout)
 		put(watched)
 		hasStalled := f.err != nil && watched.Err() != nil && ctx.Err() == nil
-		if done(); !hasStalled {
+		done()
+		if !hasStalled {
 			return
 		}
 		f.makeRoom(partBytes / partAttempts)
@@ -222,7 +223,8 @@ func (f *flight) outlastStalls(ctx context.Context, put func(context.Context)) {
 // land waits for the part that is on its way, if one is.
 func (u *upload) land() {
 	if f := u.flight; f != nil {
-		if <-f.done; f.err != nil {
+		<-f.done
+		if f.err != nil {
 			u.err = u.failed(f.err)
 		}
 		u.flight, u.sent = nil, append(u.sent, minio.CompletePart{PartNumber: len(u.sent) + 1, ETag: f.stored.ETag})

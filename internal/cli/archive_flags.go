@@ -31,7 +31,8 @@ func (f *archiveFlags) complete(config *node.Config) (err error) {
 		return nil
 	}
 	config.ArchiveAtEverySite = f.location == os.Getenv(devcluster.EnvArchive)
-	if config.Archive, err = archive.Locate(f.location, backup.Server{}); err != nil {
+	config.Archive, err = archive.Locate(f.location, backup.Server{})
+	if err != nil {
 		return usagef("--archive: %v", err)
 	}
 	return nil

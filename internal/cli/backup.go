@@ -106,7 +106,8 @@ func (b *backupSummary) take(ctx context.Context, client *admin.Client, name str
 	w := backup.NewWriter(io.MultiWriter(out, &operator.Meter{Report: func(p operator.Progress) { b.Bytes = p.Done }}))
 	if err := client.Snapshot(ctx, name, func(snapshot io.Reader) (err error) {
 		var rest io.Reader
-		if b.Manifest, rest, err = readManifest(io.TeeReader(snapshot, w)); err == nil {
+		b.Manifest, rest, err = readManifest(io.TeeReader(snapshot, w))
+		if err == nil {
 			_, err = io.Copy(progress.meter("saving the snapshot", b.ImageBytes+b.StateBytes), rest)
 		}
 		return err
@@ -188,13 +189,15 @@ func newRestoreCommand() *cobra.Command {
 		defer func() { _ = source.Close() }() // it was only read
 		if r.checkOnly {
 			err = r.check(cmd.Context())
-			if progress.close(); err != nil {
+			progress.close()
+			if err != nil {
 				return err
 			}
 			return r.print(cmd, "is sound", *asJSON)
 		}
 		deployed, err := r.deploy(cmd, progress)
-		if progress.close(); err != nil {
+		progress.close()
+		if err != nil {
 			return err
 		}
 		return printResult(cmd, deployed, printDeployed)
@@ -235,9 +238,11 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	if r.makesCopyOf(r.Service.Name) {
 		_, err := client.Status(cmd.Context(), id.ParentOf(r.Service.Name))
 		refusal, _ := errors.AsType[*admin.Error](err)
-		if r.isQuiet = refusal == nil || refusal.Code != admin.NotFound; r.isQuiet {
+		r.isQuiet = refusal == nil || refusal.Code != admin.NotFound
+		if r.isQuiet {
 			defer func() {
-				if progress.close(); r.isQuiet {
+				progress.close()
+				if r.isQuiet {
 					r.noteQuiet(cmd, r.Service.Name)
 				}
 			}()
@@ -260,7 +265,8 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 		request.Callers = append([][]string{original.Idempotency.Caller}, r.Callers...)
 		request.Hosts = slices.Concat([]string{original.Name}, original.Hosts, r.FormerHosts)
 	}
-	if request.Secrets, err = r.secrets(); err != nil {
+	request.Secrets, err = r.secrets()
+	if err != nil {
 		return deployed, err
 	}
 	if missing := slices.DeleteFunc(slices.Clone(r.Secrets), func(name string) bool { return request.Secrets[name] != "" }); len(missing) > 0 {
@@ -306,12 +312,15 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 		}
 	}
 	// A spec that has the new name was written for the copy, and says what that may do.
-	if r.isQuiet = r.isQuiet && file.Name != name; r.isQuiet {
-		if file.text, err = r.keeps.cutTies(file.text); err != nil {
+	r.isQuiet = r.isQuiet && file.Name != name
+	if r.isQuiet {
+		file.text, err = r.keeps.cutTies(file.text)
+		if err != nil {
 			return file, err
 		}
 	}
-	if file.Spec, err = spec.Parse(file.path, []byte(file.text)); err == nil && name != "" && name != file.Name {
+	file.Spec, err = spec.Parse(file.path, []byte(file.text))
+	if err == nil && name != "" && name != file.Name {
 		err = file.rename(name)
 	}
 	if err != nil {
@@ -337,10 +346,12 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 
 // rename refuses a spec whose patterns would no longer match, since a write that one of them names could then run as a read.
 func (f *specFile) rename(name string) (err error) {
-	if f.text, err = renameSpec(f.text, name); err != nil {
+	f.text, err = renameSpec(f.text, name)
+	if err != nil {
 		return err
 	}
-	if f.Spec, err = spec.Parse(f.path, []byte(f.text)); err != nil {
+	f.Spec, err = spec.Parse(f.path, []byte(f.text))
+	if err != nil {
 		return err
 	}
 	router, err := f.Router()

@@ -25,7 +25,8 @@ func (r *restoration) keepLastArchive(cmd *cobra.Command, client *admin.Client) 
 	if text := latest.ArchivedAlike(r.Spec); text != r.Spec {
 		note(cmd, "%s has changed its `archive` since this backup, so the restored spec has the last one.",
 			printable(r.Service.Name))
-		if r.Spec = text; latest.Archive.To != "" {
+		r.Spec = text
+		if latest.Archive.To != "" {
 			note(cmd, "%s", spec.OwnStoreSecrets)
 		}
 	}
@@ -63,14 +64,16 @@ func (r *restoration) chooseGuarded(
 	if file, target, err = r.chooseTarget(source); err != nil {
 		return file, "", err
 	}
-	if request.Spec, request.Key = file.text, id.KeyOf(target); r.specPath == "" {
+	request.Spec, request.Key = file.text, id.KeyOf(target)
+	if r.specPath == "" {
 		if request.Loosens {
 			return file, target, r.confirm(cmd, target)
 		}
 		request.Loosens = r.isQuiet && r.keeps.public
 		return file, target, nil
 	}
-	if request.FileSums, err = image.SumFiles(file.Spec, filepath.Dir(r.specPath)); err != nil {
+	request.FileSums, err = image.SumFiles(file.Spec, filepath.Dir(r.specPath))
+	if err != nil {
 		return file, "", err
 	}
 	if names = []string{file.Name, id.ParentOf(source)}; r.isQuiet { // Its flags say what it keeps of the source's.

@@ -145,7 +145,8 @@ func (f *checkFlags) try(
 		Spec: file.Spec, Secrets: secrets, Samples: samples,
 		EarlyWait: f.earlyWait, KillTime: f.killTime, Dir: filepath.Join(dir, "trial"),
 	}
-	if config.Image, err = unpackImage(ctx, file, dir); err != nil {
+	config.Image, err = unpackImage(ctx, file, dir)
+	if err != nil {
 		return nil, file.unusableImage(err)
 	}
 	if f.importDir != "" {

@@ -167,7 +167,8 @@ func TestLifeOfAService(t *testing.T) {
 	if host.State().Recovered {
 		t.Error("a loss was accepted without the operator's word")
 	}
-	if sh.run("recover shop --yes", exitOK, "may be lost"); !host.State().Recovered {
+	sh.run("recover shop --yes", exitOK, "may be lost")
+	if !host.State().Recovered {
 		t.Error("the service was not recovered")
 	}
 

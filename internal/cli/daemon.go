@@ -182,10 +182,12 @@ func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
 	if !cmd.Flags().Changed("domain") {
 		f.Domain = cmp.Or(joined.Domain, f.Domain)
 	}
-	if f.Site = cmp.Or(f.Site, joined.Site); f.Site == "" || len(f.Catalog) == 0 {
+	f.Site = cmp.Or(f.Site, joined.Site)
+	if f.Site == "" || len(f.Catalog) == 0 {
 		return usagef("a node needs --site and --catalog, unless `driftwell join` has been run on this machine")
 	}
-	if f.Capacity = cmp.Or(f.Capacity, float64(runtime.NumCPU())); !(f.Capacity > 0) || math.IsInf(f.Capacity, 0) {
+	f.Capacity = cmp.Or(f.Capacity, float64(runtime.NumCPU()))
+	if !(f.Capacity > 0) || math.IsInf(f.Capacity, 0) {
 		return usagef("--capacity must be a positive number")
 	}
 	if f.SourceIP != "" && net.ParseIP(f.SourceIP) == nil {
@@ -202,7 +204,8 @@ func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
 	for i, endpoint := range f.Catalog {
 		f.Catalog[i] = withPort(endpoint, catalogPort)
 	}
-	if f.Dir, err = filepath.Abs(f.Dir); err != nil {
+	f.Dir, err = filepath.Abs(f.Dir)
+	if err != nil {
 		return err
 	}
 	if err := cmp.Or(f.front.complete(&f.Config), f.archive.complete(&f.Config)); err != nil {
@@ -212,7 +215,8 @@ func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
 }
 
 func (f *nodeFlags) loadCredentials() (err error) {
-	if f.Credentials, err = loadNodeCredentials(f.credentialsDir); err != nil {
+	f.Credentials, err = loadNodeCredentials(f.credentialsDir)
+	if err != nil {
 		return err
 	}
 	if holder := f.Credentials.Identity().Name; f.name != "" && f.name != holder {

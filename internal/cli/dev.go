@@ -70,7 +70,8 @@ func newDevUpCommand() *cobra.Command {
 	addExtraFlags(cmd, &options.Extra)
 	cmd.RunE = withDevCluster(func(cmd *cobra.Command, _ *devcluster.Cluster, _ []string) (err error) {
 		if topologyFile != "" {
-			if options.Topology, err = devcluster.LoadTopology(topologyFile); err != nil {
+			options.Topology, err = devcluster.LoadTopology(topologyFile)
+			if err != nil {
 				return usageError{err}
 			}
 		}

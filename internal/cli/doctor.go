@@ -38,7 +38,8 @@ func newDoctorCommand() *cobra.Command {
 		for i, address := range config.Catalog {
 			config.Catalog[i] = withPort(address, catalogPort)
 		}
-		if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+		config.Dir, err = filepath.Abs(config.Dir)
+		if err != nil {
 			return err
 		}
 		findings := doctor.Examine(cmd.Context(), config)

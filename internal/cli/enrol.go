@@ -38,7 +38,8 @@ func asIssuer(cmd *cobra.Command, run func(*cobra.Command, issuer, id.Node) erro
 			return usageError{err}
 		}
 		var o issuer
-		if o.path, o.config, err = loadConfig(cmd); err != nil {
+		o.path, o.config, err = loadConfig(cmd)
+		if err != nil {
 			return err
 		}
 		o.authority, err = credentials.LoadAuthority(cmp.Or(*dir, o.config.AuthorityDir(o.path)))

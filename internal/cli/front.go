@@ -92,14 +92,16 @@ func (f *frontFlags) complete(config *node.Config) (err error) {
 	}
 	if f.acmeRoots != "" {
 		text, err := os.ReadFile(f.acmeRoots)
-		if f.acme.Roots = x509.NewCertPool(); err == nil && !f.acme.Roots.AppendCertsFromPEM(text) {
+		f.acme.Roots = x509.NewCertPool()
+		if err == nil && !f.acme.Roots.AppendCertsFromPEM(text) {
 			err = fmt.Errorf("%s holds no PEM certificate", f.acmeRoots)
 		}
 		if err != nil {
 			return usagef("--acme-roots: %v", err)
 		}
 	}
-	if config.DNS.Locator, err = geodns.LoadLocator(f.networksPath, f.geoIPPath); err != nil {
+	config.DNS.Locator, err = geodns.LoadLocator(f.networksPath, f.geoIPPath)
+	if err != nil {
 		return usageError{err}
 	}
 	return nil

@@ -79,7 +79,8 @@ configs: {b: {content: "password: sesame"}, c: {content: "colour: blue"}}`)
 	file := testkit.Must(readSpec(sh.path("shop.yaml")))
 	got := map[string]string{}
 	for _, f := range file.Files {
-		if got[f.Path] = f.Text; f.Source != "" {
+		got[f.Path] = f.Text
+		if f.Source != "" {
 			got[f.Path] = string(testkit.Must(os.ReadFile(sh.path(f.Source))))
 		}
 	}

@@ -199,7 +199,8 @@ func restoreMissing(
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if tried.Done++; err != nil {
+			tried.Done++
+			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", id.InstanceOf(name, key), err))
 			}
 			for _, text := range caveats {

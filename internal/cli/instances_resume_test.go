@@ -13,7 +13,8 @@ func TestARestoreOfALostClustersLastStateIsResumedAtNow(t *testing.T) {
 	chosen := admin.Moment{Asked: testkit.Must(time.Parse(time.RFC3339, then))}
 	for _, c := range []struct{ at, key, want string }{{"now", "k", "now"}, {"now", "", then}, {"10m", "k", then}} {
 		request := testkit.Must(parseMoment(c.at))
-		if request.Key = c.key; resumeAt(request, chosen) != c.want {
+		request.Key = c.key
+		if resumeAt(request, chosen) != c.want {
 			t.Errorf("%+v: got %s", c, resumeAt(request, chosen))
 		}
 	}

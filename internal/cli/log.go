@@ -19,7 +19,8 @@ type logFlags struct {
 func (f *logFlags) register(cmd *cobra.Command) {
 	cmd.Flags().TextVar(&f.level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	cmd.Flags().Func("log-format", "the `format` of the log: text (the default) or json", func(format string) error {
-		if f.asJSON = format == "json"; !f.asJSON && format != "text" {
+		f.asJSON = format == "json"
+		if !f.asJSON && format != "text" {
 			return fmt.Errorf("%q is neither text nor json", format)
 		}
 		return nil

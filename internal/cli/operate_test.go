@@ -123,7 +123,8 @@ func TestAnInvitationIsNotShownToARevokedMachine(t *testing.T) {
 		testkit.Check(t, config.Save(filepath.Join(dir, "config.yaml")))
 		sh := shell{t, t.TempDir()}
 		line := sh.run("node invite b --site oslo --config "+filepath.Join(dir, "config.yaml"), exitOK)
-		if sh.run(strings.TrimPrefix(line, "driftwell ")+" --credentials $DIR/b", exitFailed); shown.Load() != test.shown {
+		sh.run(strings.TrimPrefix(line, "driftwell ")+" --credentials $DIR/b", exitFailed)
+		if shown.Load() != test.shown {
 			t.Fatalf("with %v revoked, the machine was shown the invitation: %v", test.revoked, shown.Load())
 		}
 	}

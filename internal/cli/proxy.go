@@ -49,7 +49,8 @@ go through another. Whoever can connect to the address reaches the port with no 
 			return err
 		}
 		note(cmd, "That address leads to the port %s of %s. Ctrl-C ends it.", args[1], args[0])
-		if serveProxy(ctx, end, cmd, listener, proxy); cmd.Context().Err() != nil {
+		serveProxy(ctx, end, cmd, listener, proxy)
+		if cmd.Context().Err() != nil {
 			return nil // Being stopped is how it ends.
 		}
 		return context.Cause(ctx)

@@ -17,7 +17,8 @@ func needsLinux(name string, subcommands ...*cobra.Command) *cobra.Command {
 			return fmt.Errorf("`%s` needs Linux: run it on a server, or in a virtual machine", cmd.CommandPath())
 		},
 	}
-	if cmd.AddCommand(subcommands...); len(subcommands) > 0 {
+	cmd.AddCommand(subcommands...)
+	if len(subcommands) > 0 {
 		cmd.Short += ", except for its subcommands"
 	}
 	return cmd

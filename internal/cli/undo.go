@@ -32,9 +32,12 @@ func parseTimeFlag(flag, text string) (request admin.MomentRequest, err error) {
 		request.Ago = new(time.Duration)
 	} else if ago, err := spec.ParseDuration(text); err == nil {
 		request.Ago = &ago
-	} else if request.At, err = time.Parse(time.RFC3339, text); err != nil || request.At.Unix() <= 0 {
-		return request, usagef("--%s: %q is neither a time with its zone, such as 2027-01-08T14:30:00Z, "+
-			"nor a duration ago, such as 10m", flag, text)
+	} else {
+		request.At, err = time.Parse(time.RFC3339, text)
+		if err != nil || request.At.Unix() <= 0 {
+			return request, usagef("--%s: %q is neither a time with its zone, such as 2027-01-08T14:30:00Z, "+
+				"nor a duration ago, such as 10m", flag, text)
+		}
 	}
 	return request, nil
 }
@@ -74,14 +77,17 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 	if err := spec.CheckTarget(name); err != nil {
 		return usagef("with --at, give the name of a service, and not a backup: %v", err)
 	}
-	if request.Moment, err = parseMoment(r.at); err != nil {
+	request.Moment, err = parseMoment(r.at)
+	if err != nil {
 		return err
 	}
 	request.Moment.Unproven = r.force
-	if request.Deployment.Secrets, err = r.secrets(); err != nil {
+	request.Deployment.Secrets, err = r.secrets()
+	if err != nil {
 		return err
 	}
-	if request.Moment.ArchiveSource, err = r.source(request.Deployment.Secrets); err != nil {
+	request.Moment.ArchiveSource, err = r.source(request.Deployment.Secrets)
+	if err != nil {
 		return err
 	}
 	chosen, err := client.ChooseMoment(cmd.Context(), name, request.Moment)
@@ -134,7 +140,8 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 func rehearse(cmd *cobra.Command, client *admin.Client, name string, source admin.ArchiveSource, m admin.Moment) error {
 	progress := newDisplay(cmd)
 	rebuilt, err := client.Rehearse(cmd.Context(), name, source, m, progress.show)
-	if progress.close(); err != nil {
+	progress.close()
+	if err != nil {
 		return err
 	}
 	return printResult(cmd, m, func(cmd *cobra.Command, _ admin.Moment) error {
@@ -227,11 +234,13 @@ func newForkCommand() *cobra.Command {
 			return usageError{err}
 		}
 		if cmd.Flags().Changed("at") {
-			if request.Moment, err = parseMoment(*at); err != nil {
+			request.Moment, err = parseMoment(*at)
+			if err != nil {
 				return err
 			}
 		}
-		if request.Deployment.Secrets, err = secrets(); err != nil {
+		request.Deployment.Secrets, err = secrets()
+		if err != nil {
 			return err
 		}
 		request.Deployment.Primary = id.Site(*primary)
@@ -249,7 +258,8 @@ func (o forkOptions) fork(cmd *cobra.Command, client *admin.Client, name, newNam
 		describeMoment(cmd, name, chosen)
 	}
 	file := specFile{path: "the spec of " + name}
-	if file.text, err = o.cutTies(chosen.Spec); err != nil {
+	file.text, err = o.cutTies(chosen.Spec)
+	if err != nil {
 		return err
 	}
 	if err := file.rename(newName); err != nil {
@@ -275,7 +285,8 @@ func (o forkOptions) cutTies(text string) (string, error) {
 		return "", err
 	}
 	root.Style = 0 // Keys are added below, as lines.
-	if spec.DropKeys(root, "archive", "private", "uses"); !o.outbound {
+	spec.DropKeys(root, "archive", "private", "uses")
+	if !o.outbound {
 		spec.DropKeys(root, "outbound")
 	}
 	if !o.schedule {

@@ -231,12 +231,14 @@ func survey(dir string) (small, onlySettings bool) {
 	var bytes int64
 	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
 		isSpecial := err == nil && entry.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0
-		if entries++; entries > maxSettingsEntries || isSpecial {
+		entries++
+		if entries > maxSettingsEntries || isSpecial {
 			return errors.ErrUnsupported
 		} else if err != nil || entry.IsDir() {
 			return err
 		}
-		if files++; slices.Contains(settingsExtensions, filepath.Ext(name)) {
+		files++
+		if slices.Contains(settingsExtensions, filepath.Ext(name)) {
 			settings++
 		}
 		info, err := entry.Info()

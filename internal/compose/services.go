@@ -221,7 +221,8 @@ func (c *conversion) startOrder() (order []*service) {
 		}
 		seen[s] = true
 		for _, other := range s.needs {
-			if after.suggest(s, other); slices.Contains(after[s], other) {
+			after.suggest(s, other)
+			if slices.Contains(after[s], other) {
 				visit(other)
 			}
 		}

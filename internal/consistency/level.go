@@ -74,7 +74,8 @@ func (l Level) MarshalText() ([]byte, error) { return []byte(l), nil }
 
 // UnmarshalText is [ParseLevel], except that empty text leaves the level unset.
 func (l *Level) UnmarshalText(text []byte) (err error) {
-	if *l = ""; len(text) > 0 {
+	*l = ""
+	if len(text) > 0 {
 		*l, err = ParseLevel(string(text))
 	}
 	return err

@@ -57,7 +57,8 @@ func (b *backlog) set(queue listenQueue, count int64) {
 		b.waiting = map[listenQueue]int64{}
 	}
 	b.total += count - b.waiting[queue]
-	if b.waiting[queue] = count; count == 0 {
+	b.waiting[queue] = count
+	if count == 0 {
 		delete(b.waiting, queue)
 	}
 }

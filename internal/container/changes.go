@@ -105,7 +105,8 @@ func (l *changeList) addDir(root *os.Root, name string) error {
 	if errors.Is(err, io.EOF) && name != "/" {
 		l.found = append(l.found, Change{Sidecar: l.sidecar, Path: name, isDir: true})
 	}
-	if l.entriesLeft -= len(names); l.entriesLeft == 0 {
+	l.entriesLeft -= len(names)
+	if l.entriesLeft == 0 {
 		l.found = append(l.found, Change{Sidecar: l.sidecar, Path: Unlisted})
 	}
 	for _, base := range names {

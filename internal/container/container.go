@@ -138,7 +138,8 @@ func (c *Container) createAll() (err error) {
 	// No process is waited for until the last is made, so until then the app's ID leads to its namespaces.
 	defer func() {
 		created := slices.DeleteFunc(c.all(), func(each *Container) bool { return each.process == nil })
-		if c.fate.running = len(created); len(created) == 0 {
+		c.fate.running = len(created)
+		if len(created) == 0 {
 			close(c.fate.done)
 		}
 		for _, each := range created {
@@ -147,7 +148,8 @@ func (c *Container) createAll() (err error) {
 	}()
 	c.syncs.hasHolder = make(chan struct{})
 	if c.distrusted() { // Libcontainer's would be the host's root's, and share its limits with all others.
-		if c.owner, err = c.users.namespace(c.users.onHost(0)); err != nil {
+		c.owner, err = c.users.namespace(c.users.onHost(0))
+		if err != nil {
 			return err
 		}
 	}
@@ -155,14 +157,16 @@ func (c *Container) createAll() (err error) {
 		return err
 	}
 	c.hangUps, _ = watchHangUps() // Without it, the workers are watched.
-	if c.network, err = os.Open(c.namespace("net")); err != nil {
+	c.network, err = os.Open(c.namespace("net"))
+	if err != nil {
 		return err
 	}
 	if err := inNetwork(c.network, c.setUpNetwork); err != nil || len(c.sidecars) == 0 {
 		return err
 	}
 	if c.owner == nil {
-		if c.owner, err = os.Open(c.namespace("user")); err != nil {
+		c.owner, err = os.Open(c.namespace("user"))
+		if err != nil {
 			return err
 		}
 	}
@@ -184,7 +188,8 @@ func (c *Container) namespace(kind string) string {
 
 // create sets one container up, and leaves its first process waiting for [Container.Run].
 func (c *Container) create() (err error) {
-	if c.abort, err = openAbort(c.config.StateSource); err != nil {
+	c.abort, err = openAbort(c.config.StateSource)
+	if err != nil {
 		return err
 	}
 	if err := c.assemble(c.config); err != nil {
@@ -199,7 +204,8 @@ func (c *Container) spawn() error {
 	if err != nil {
 		return err
 	}
-	if c.inner, err = libcontainer.Create(c.runtime.dir, c.name, isolation); err != nil {
+	c.inner, err = libcontainer.Create(c.runtime.dir, c.name, isolation)
+	if err != nil {
 		return err
 	}
 	outputs, err := c.config.openOutputs()
@@ -213,7 +219,8 @@ func (c *Container) spawn() error {
 	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
 	defer watchdog.Stop()
 	err = c.startFirst(process)
-	if outputs.closeTheirs(); err != nil {
+	outputs.closeTheirs()
+	if err != nil {
 		outputs.close()
 		return err
 	}
@@ -307,7 +314,8 @@ func (c *Container) assemble(config Config) (err error) {
 	if err := c.bundle.create(config, c.etcFiles(), c.users); err != nil {
 		return err
 	}
-	if c.upper, err = os.Open(c.bundle.path("upper")); err != nil {
+	c.upper, err = os.Open(c.bundle.path("upper"))
+	if err != nil {
 		return err
 	}
 	if len(config.Scratch)+len(config.RootScratch) > 0 {
@@ -382,7 +390,8 @@ func (c *Container) wait() {
 	copying.Wait()
 	c.tellOfOverdraft()
 	c.succeeded.Store(finished)
-	if close(c.exited); c.fate.ended() && !finished {
+	close(c.exited)
+	if c.fate.ended() && !finished {
 		_ = c.killProcesses() // Close tries again and reports
 	}
 }

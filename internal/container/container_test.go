@@ -134,7 +134,8 @@ func TestStdoutAndStderrAreKeptApart(t *testing.T) {
 	var stderr bytes.Buffer
 	config := probe("become", "33", "say", "said", "write", "/dev/stderr")
 	config.Stderr = &stderr
-	if wantOutput(t, config, "said"); strings.TrimSpace(stderr.String()) != "written" {
+	wantOutput(t, config, "said")
+	if strings.TrimSpace(stderr.String()) != "written" {
 		t.Errorf("stderr has %q", &stderr)
 	}
 }
@@ -234,12 +235,14 @@ func TestContainersShareAPort(t *testing.T) {
 			config := probe("echo", []string{"127.0.0.1:80", ":80"}[i%2])
 			config.Image.User.UID = i
 			var err error
-			if containers[i], err = rt.Start(config); err != nil {
+			containers[i], err = rt.Start(config)
+			if err != nil {
 				t.Error(err)
 			}
 		})
 	}
-	if starting.Wait(); t.Failed() {
+	starting.Wait()
+	if t.Failed() {
 		return
 	}
 	for _, c := range containers {

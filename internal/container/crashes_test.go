@@ -22,7 +22,8 @@ func TestAProcessThatIsSlowToDieIsOneCrash(t *testing.T) {
 	check(t, worker.Process.Signal(syscall.SIGABRT))
 	eventually(t, "the crash is seen", func() bool { return w.look(pids) > 0 })
 	w.look(func() ([]int, error) { return nil, syscall.EMFILE })
-	if w.look(pids); w.look(func() ([]int, error) { return nil, nil }) != 1 || len(w.watched) > 0 {
+	w.look(pids)
+	if w.look(func() ([]int, error) { return nil, nil }) != 1 || len(w.watched) > 0 {
 		t.Errorf("%d crashes were counted, and %d processes are still watched", w.count, len(w.watched))
 	}
 }

@@ -34,7 +34,8 @@ type End struct {
 // WatchEnd takes a new connection from [Container.Dial]. The caller must close the result.
 func (c *Container) WatchEnd(conn net.Conn) *End {
 	e := c.newEnd(conn)
-	if e.exitsBefore, _ = c.Exits(); len(e.groups) == 0 {
+	e.exitsBefore, _ = c.Exits()
+	if len(e.groups) == 0 {
 		e.handlers = c.WatchHandlers(conn, c.KilledWorkers(conn))
 	}
 	return e
@@ -50,7 +51,8 @@ func (c *Container) watchCall(conn net.Conn, wanted netip.AddrPort) (died func()
 
 func (c *Container) newEnd(conn net.Conn) *End {
 	e := &End{c: c, theirs: conn.RemoteAddr().(*net.TCPAddr), ours: conn.LocalAddr().(*net.TCPAddr)}
-	if c.openOwnNotes(); c.hangUps != nil {
+	c.openOwnNotes()
+	if c.hangUps != nil {
 		e.groups = c.ownNotes.groups()
 	}
 	if len(e.groups) == 0 || c.hangUps.bounded != nil {

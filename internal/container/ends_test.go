@@ -47,7 +47,8 @@ func TestOnlyAnAppThatMeansToEndsAConnectionCleanly(t *testing.T) {
 				defer end.Close()
 				check(t, conn.(*net.TCPConn).CloseWrite())
 				_, err := io.ReadAll(conn)
-				if check(t, err); end.Died() != c.died {
+				check(t, err)
+				if end.Died() != c.died {
 					t.Errorf("the end is taken for a death: %v", !c.died)
 				}
 			})
@@ -63,7 +64,8 @@ func TestAnAppThatIsBeingStoppedEndsNoClientsConnectionCleanly(t *testing.T) {
 	defer end.Close()
 	testkit.Run(t, func(ctx context.Context) { _ = app.Stop(ctx, time.Hour) })
 	_, err := io.ReadAll(conn)
-	if check(t, err); !end.Died() {
+	check(t, err)
+	if !end.Died() {
 		t.Error("the end is taken for a clean one")
 	}
 }

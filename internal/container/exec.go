@@ -79,7 +79,8 @@ func (c *Container) Exec(command Command) (_ *Process, err error) {
 	p := &Process{in: in, inner: in.config.process(), terminal: command.Terminal, outputs: map[*os.File]io.Writer{}}
 	p.inner.Init, p.inner.Args, p.inner.Env = false, command.Args, append(p.inner.Env, command.Env...)
 	name := fmt.Sprint("command-", c.commands.Add(1))
-	if p.group, p.inner.SubCgroupPaths, err = c.runtime.cgroup.Child(in.ownGroup).MakeKillable(name); err != nil {
+	p.group, p.inner.SubCgroupPaths, err = c.runtime.cgroup.Child(in.ownGroup).MakeKillable(name)
+	if err != nil {
 		return nil, fmt.Errorf("make a control group: %w", err)
 	}
 	p.endNotes = c.noteCallsOf(p.group)
@@ -157,7 +158,8 @@ func (p *Process) startOnTerminal(command Command, start func() error) error {
 	if err := start(); err != nil {
 		return err
 	}
-	if p.input, err = receiveFile(sockets[0], "terminal"); err != nil {
+	p.input, err = receiveFile(sockets[0], "terminal")
+	if err != nil {
 		_, _ = p.end() // it was killed
 		return fmt.Errorf("receive the terminal: %w", err)
 	}

@@ -30,7 +30,8 @@ func TestAContainerDiesThoughACommandIsStartingInIt(t *testing.T) {
 		over := make(chan struct{})
 		starting.Go(func() {
 			p, err := c.Exec(quietly("wait", ""))
-			if close(over); err == nil {
+			close(over)
+			if err == nil {
 				_, _ = p.Wait(t.Context())
 			}
 		})

@@ -35,7 +35,8 @@ func TestOnlyTheKillingOfAConnectionsOwnHandlerCounts(t *testing.T) {
 			pids, err := c.cgroup.Pids()
 			check(t, err)
 			helper := pids[slices.IndexFunc(pids, func(pid int) bool { return pid != worker && pid != int(c.pid.Load()) })]
-			if check(t, unix.Kill(helper, unix.SIGKILL)); h.Killed() {
+			check(t, unix.Kill(helper, unix.SIGKILL))
+			if h.Killed() {
 				t.Error("a helper's death counts")
 			}
 			check(t, unix.Kill(worker, unix.SIGKILL))
@@ -220,7 +221,8 @@ func TestAShellThatIsKilledGoesUnnoticedIfItsLivingChildEndsTheConnection(t *tes
 // So it looks, too, if the kernel skips the program that notes a thread's call of exit.
 func TestAServerThatLostAThreadBeforeItReadIsNotKilled(t *testing.T) {
 	t.Parallel()
-	if needHangUps(t); endCounts(t, "bereaved") {
+	needHangUps(t)
+	if endCounts(t, "bereaved") {
 		t.Error("the end of its thread counts")
 	}
 }
@@ -234,10 +236,12 @@ func TestOtherConnectionsChangeNothingForASlowAnswer(t *testing.T) {
 		converse(t, own, func(conn net.Conn) { _ = conn.Close() })
 	}
 	converse(t, start(t, probe("converse", ":8081")), func(conn net.Conn) { t.Cleanup(func() { _ = conn.Close() }) })
-	if killCommand(t, cut, "answer\x00lingering"); !isDoubted(cut, cutConn) {
+	killCommand(t, cut, "answer\x00lingering")
+	if !isDoubted(cut, cutConn) {
 		t.Error("the worker's death does not count")
 	}
-	if killCommand(t, whole, "drain"); isDoubted(whole, wholeConn) {
+	killCommand(t, whole, "drain")
+	if isDoubted(whole, wholeConn) {
 		t.Error("the helper's death counts")
 	}
 }
@@ -256,10 +260,12 @@ func TestAWorkerThatIsKilledCountsAmidThousandsOfItsContainersOpenConnections(t 
 		converse(t, own, func(conn net.Conn) { t.Cleanup(func() { _ = conn.Close() }) })
 		emptyTable(own.ownNotes.table) // Whether they push out a given entry depends on the processors that they use.
 	}
-	if killCommand(t, cut, "answer\x00lingering"); !isDoubted(cut, cutConn) {
+	killCommand(t, cut, "answer\x00lingering")
+	if !isDoubted(cut, cutConn) {
 		t.Error("the worker's death does not count")
 	}
-	if killCommand(t, whole, "drain"); isDoubted(whole, wholeConn) {
+	killCommand(t, whole, "drain")
+	if isDoubted(whole, wholeConn) {
 		t.Error("the helper's death counts")
 	}
 }
@@ -301,7 +307,8 @@ func TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF(t *testin
 	c := startWithoutBTF(t, "wrapping lingering")
 	conn := dialWorker(t, c)
 	forgetUsers(t, c)
-	if killCommand(t, c, "answer\x00lingering"); !isDoubted(c, conn) {
+	killCommand(t, c, "answer\x00lingering")
+	if !isDoubted(c, conn) {
 		t.Error("its death does not count")
 	}
 }
@@ -309,13 +316,15 @@ func TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF(t *testin
 func TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF(t *testing.T) {
 	t.Parallel()
 	_, err := withoutBTF()
-	if needNotes(t, err); testkit.KnownBug(t, "a whole answer is doubted") {
+	needNotes(t, err)
+	if testkit.KnownBug(t, "a whole answer is doubted") {
 		return
 	}
 	c := startWithoutBTF(t, "leaving")
 	conn := dialWorker(t, c)
 	forgetUsers(t, c)
-	if killCommand(t, c, "drain"); isDoubted(c, conn) {
+	killCommand(t, c, "drain")
+	if isDoubted(c, conn) {
 		t.Error("a whole answer is doubted")
 	}
 }
@@ -369,7 +378,8 @@ func killCommand(t *testing.T, c *Container, text string) {
 }
 
 func TestAWorkerThatDiesOfASignalThatItHadBlockedCounts(t *testing.T) {
-	if needHangUps(t); !endCounts(t, "dying-late") {
+	needHangUps(t)
+	if !endCounts(t, "dying-late") {
 		t.Error("its death does not count")
 	}
 }
@@ -383,34 +393,39 @@ func TestAShellThatAnswersThroughItsChildrenAndIsKilledAtOnceCounts(t *testing.T
 
 // uWSGI kills a worker that waits too long for a program, and that program has inherited the connection.
 func TestAWorkerThatIsKilledCountsThoughItsHelperOutlivesIt(t *testing.T) {
-	if needHangUps(t); !endCounts(t, "outlived") {
+	needHangUps(t)
+	if !endCounts(t, "outlived") {
 		t.Error("its death does not count")
 	}
 }
 
 // The shell might have had more to say.
 func TestAShellThatIsKilledCountsThoughTheChildThatAnswersOutlivesIt(t *testing.T) {
-	if needHangUps(t); !endCounts(t, "wrapping orphaned") {
+	needHangUps(t)
+	if !endCounts(t, "wrapping orphaned") {
 		t.Error("its death does not count")
 	}
 }
 
 // A forking server may be slow to close its own copy of the connection, or keep that until the child has ended.
 func TestAWorkerThatIsKilledCountsThoughItsParentClosesLast(t *testing.T) {
-	if needHangUps(t); !endCounts(t, "wrapping dying") {
+	needHangUps(t)
+	if !endCounts(t, "wrapping dying") {
 		t.Error("its death does not count")
 	}
 }
 
 // The helper is older than the child that answers, and nobody else is alive when it closes the connection.
 func TestAShellThatExitsAndHasItsHelperKilledSpoilsNoAnswer(t *testing.T) {
-	if needHangUps(t); endCounts(t, "tidy") {
+	needHangUps(t)
+	if endCounts(t, "tidy") {
 		t.Error("the helper's death counts")
 	}
 }
 
 func TestAWorkerThatRunsAnotherProgramAndLosesItsThreadsIsNotKilled(t *testing.T) {
-	if needHangUps(t); endCounts(t, "reborn") {
+	needHangUps(t)
+	if endCounts(t, "reborn") {
 		t.Error("the end of its threads counts")
 	}
 }

@@ -121,7 +121,8 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 	}
 	var maps [4]*ebpf.Map
 	for i, spec := range specs {
-		if maps[i], err = ebpf.NewMap(spec); err != nil {
+		maps[i], err = ebpf.NewMap(spec)
+		if err != nil {
 			return nil, err
 		}
 		defer func() {

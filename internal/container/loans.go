@@ -20,7 +20,8 @@ func (ts *tenants) loanBytes() int64 { return ts.runtime.Shares.Memory.Each / 2 
 func (ts *tenants) lend(c *Container) error {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if c.early.Store(true); c.tenant == nil || !ts.runtime.limits {
+	c.early.Store(true)
+	if c.tenant == nil || !ts.runtime.limits {
 		return nil
 	}
 	return c.tenant.setLoan(ts.loanBytes())

@@ -92,7 +92,8 @@ func (c *Container) awaitReady(report func(error)) bool {
 
 func (c *Container) passSteps(report func(error)) bool {
 	for err := c.notServing(); err != nil; err = c.notServing() {
-		if report(err); c.doneWithin(sidecarPoll) {
+		report(err)
+		if c.doneWithin(sidecarPoll) {
 			return false
 		}
 	}
@@ -107,7 +108,8 @@ func (c *Container) passSteps(report func(error)) bool {
 			_, _ = fmt.Fprintf(c.config.Notices, "health check: %s\n", output)
 			shown = output
 		}
-		if report(fmt.Errorf("the health check of %s fails: %w", c.title(), err)); c.doneWithin(pause) {
+		report(fmt.Errorf("the health check of %s fails: %w", c.title(), err))
+		if c.doneWithin(pause) {
 			return false
 		}
 	}

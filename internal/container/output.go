@@ -42,7 +42,8 @@ func (c *Config) openOutputs() (opened outputs, err error) {
 	}
 	for _, sink := range sinks {
 		o := output{sink: sink}
-		if o.ours, o.theirs, err = os.Pipe(); err == nil {
+		o.ours, o.theirs, err = os.Pipe()
+		if err == nil {
 			opened = append(opened, o)
 			err = o.theirs.Chmod(0o622) // A server that has given up root opens /dev/stdout by name for its log.
 		}

@@ -123,7 +123,8 @@ func (c *Container) beginRetry(exit error) bool {
 	f.retried = exit
 	f.restarting++
 	// An app that has never answered shows by doing so that it has got further.
-	if l.ended++; c.app != nil || f.appAnswers.Load() {
+	l.ended++
+	if c.app != nil || f.appAnswers.Load() {
 		l.longest = max(l.longest, time.Since(l.began))
 	}
 	return true

@@ -115,10 +115,12 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 		cgroupPath: fmt.Sprintf("driftwell-%x", hash[:8]), containers: map[*Container]struct{}{},
 		nextSlot: rand.Uint32(), // apart, most likely, from other nodes on the machine
 	}
-	if rt.limits, err = cgroup.Vacate(); err != nil {
+	rt.limits, err = cgroup.Vacate()
+	if err != nil {
 		return nil, fmt.Errorf("prepare control groups: %w", err)
 	}
-	if rt.cgroup, err = cgroup.ForContainers(rt.cgroupPath); err != nil {
+	rt.cgroup, err = cgroup.ForContainers(rt.cgroupPath)
+	if err != nil {
 		return nil, err
 	}
 	rt.Shares, rt.logger, rt.tenants = MachineShares(), logger, newTenants(rt)

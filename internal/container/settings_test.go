@@ -136,7 +136,8 @@ func TestEachContainerWaitsForTheJobOrTheCheckBeforeIt(t *testing.T) {
 	if c.Ending() || !c.accepts(8080) {
 		t.Errorf("the end of a job has ended the others: %v", c.Err())
 	}
-	if check(t, c.Stop(t.Context(), time.Minute)); appSaid.String() != "true\n" || lateSaid.String() != "true\n" {
+	check(t, c.Stop(t.Context(), time.Minute))
+	if appSaid.String() != "true\n" || lateSaid.String() != "true\n" {
 		t.Errorf("the app said %q, and the last sidecar %q", &appSaid, &lateSaid)
 	}
 }

@@ -185,7 +185,8 @@ func (f *fate) blame(cause error) {
 func (f *fate) ended() (kill bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.running--; f.running == 0 {
+	f.running--
+	if f.running == 0 {
 		close(f.done)
 	}
 	return f.running > 0 && !f.stopping.Load()

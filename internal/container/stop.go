@@ -57,7 +57,8 @@ func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
 		if !begun {
 			continue
 		}
-		if each.askToExit(ctx, grace); !notify.Closed(each.exited) {
+		each.askToExit(ctx, grace)
+		if !notify.Closed(each.exited) {
 			c.fate.obeys.Store(false)
 		}
 		if ctx.Err() == nil {

@@ -241,7 +241,8 @@ func TestAnAppThatThrashesIsToldThatItIsOutOfMemory(t *testing.T) {
 	}
 	// Neither has room for its file, but the first has more than a sliver.
 	roomy, squeezed := reader("alice", 220, 48), reader("mallory", 247, 16)
-	if s.oneEnds("out of memory", squeezed); roomy.Err() != nil {
+	s.oneEnds("out of memory", squeezed)
+	if roomy.Err() != nil {
 		t.Errorf("the other app ended: %v", roomy.Err())
 	}
 }
@@ -287,7 +288,8 @@ func TestOnAShortDiskScratchFilesMayStayButNotGrow(t *testing.T) {
 	var looks atomic.Int64
 	s := newStreet(t, func(rt *Runtime) {
 		rt.DiskRoomOf = func(string) int64 {
-			if looks.Add(1); short.Load() {
+			looks.Add(1)
+			if short.Load() {
 				return -1
 			}
 			return 1 << 40
@@ -321,7 +323,8 @@ func TestATenantWhoseSocketsHoldTooMuchIsStopped(t *testing.T) {
 	attacker, err := s.Start(config)
 	check(t, err)
 	const words = "of socket buffers at this node, where 16 MiB is allowed"
-	if s.oneEnds(words, attacker); !strings.Contains(output.String(), words) {
+	s.oneEnds(words, attacker)
+	if !strings.Contains(output.String(), words) {
 		t.Errorf("its log has only %q", &output)
 	}
 	s.wentOn(neighbour)
@@ -360,7 +363,8 @@ func TestATenantWhoseSocketsOutranTheWatcherCannotDoItAgain(t *testing.T) {
 		t.Error("its group would be judged before the kernel's statistics had caught up")
 	}
 	attacker.tenant.keptUntil = time.Time{}
-	if s.tenants.dropUnused(); !attacker.tenant.keptUntil.IsZero() {
+	s.tenants.dropUnused()
+	if !attacker.tenant.keptUntil.IsZero() {
 		t.Error("its group was kept for what it holds, and not for the bar")
 	}
 	if _, err := s.Start(holder("mallory", 0)); err == nil || !strings.Contains(err.Error(), "may start nothing at this node") {

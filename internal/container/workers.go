@@ -160,7 +160,8 @@ func (w *workers) count() uint64 {
 	for pid, status := range ended {
 		if fd, watched := w.pidfds[pid]; watched {
 			_ = unix.Close(fd)
-			if delete(w.pidfds, pid); status.Signal() == unix.SIGKILL {
+			delete(w.pidfds, pid)
+			if status.Signal() == unix.SIGKILL {
 				w.killed++
 			}
 		}

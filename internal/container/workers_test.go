@@ -13,7 +13,8 @@ func TestAHelperThatIsKilledIsNoWorker(t *testing.T) {
 	c := withoutHangUps(start(t, probe("brood", "1", "echo", ":8080")))
 	conn := dialWorker(t, c)
 	before := c.KilledWorkers(conn)
-	if killHelper(t, c); c.KilledWorkers(conn) != before || c.Crashes() != 0 {
+	killHelper(t, c)
+	if c.KilledWorkers(conn) != before || c.Crashes() != 0 {
 		t.Error("its death counts")
 	}
 }

@@ -105,7 +105,8 @@ func (l *listing) visit(name string) {
 		l.entriesLeft -= len(entries)
 		for _, entry := range entries {
 			child := path.Join(name, entry.Name())
-			if l.pathBytesLeft -= len(child); l.pathBytesLeft < 0 {
+			l.pathBytesLeft -= len(child)
+			if l.pathBytesLeft < 0 {
 				return
 			}
 			if (entry.IsDir() || entry.Type().IsRegular()) && !l.skip(child) {

@@ -233,7 +233,8 @@ func (m *machine) spawn(extra Extra) error {
 		defer runtime.UnlockOSThread()
 		err := cmd.Start()
 		r.process = cmd.Process
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			r.err = cmd.Wait()
 			m.logger.Info("ended", "machine", m.name, "how", cmd.ProcessState.String())
 			close(r.ended)
@@ -326,7 +327,8 @@ func (m *machine) powerOff() error {
 	if err := m.pause(); err != nil && !errors.Is(err, errDown) {
 		return err
 	}
-	if m.thawDisk(); m.isNode() {
+	m.thawDisk()
+	if m.isNode() {
 		m.diskFailed = true
 		if err := m.disk.CutPower(); err != nil {
 			return errors.Join(err, m.kill())

@@ -45,7 +45,8 @@ func Supervise(ctx context.Context, dir string, logger *slog.Logger) error {
 		return fmt.Errorf("a supervisor is started only by `driftwell dev up`: %w", err)
 	}
 	s := &supervisor{dir: layout(dir), logger: logger}
-	if s.plan, err = s.dir.loadPlan(); err != nil {
+	s.plan, err = s.dir.loadPlan()
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

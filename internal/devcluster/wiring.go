@@ -58,7 +58,8 @@ func (s *supervisor) wire() (err error) {
 	for _, m := range s.machines {
 		config.Hosts = append(config.Hosts, relay.Host{Name: m.name, Site: m.site, IP: m.sourceIP})
 	}
-	if s.network, err = relay.New(config); err != nil {
+	s.network, err = relay.New(config)
+	if err != nil {
 		return err
 	}
 	for _, m := range s.machines {
@@ -185,10 +186,12 @@ func (s *supervisor) wireNodes(catalog string) error {
 func (s *supervisor) wirePeers() (advertised map[string]string, err error) {
 	advertised, listeners := map[string]string{}, map[string]netip.AddrPort{}
 	for _, m := range s.nodes {
-		if m.peer, advertised[m.name], err = s.relayedAddress(m); err != nil {
+		m.peer, advertised[m.name], err = s.relayedAddress(m)
+		if err != nil {
 			return nil, err
 		}
-		if listeners[m.name] = netip.MustParseAddrPort(m.peer); s.plan.Direct {
+		listeners[m.name] = netip.MustParseAddrPort(m.peer)
+		if s.plan.Direct {
 			advertised[m.name] = m.peer
 		}
 	}

@@ -40,7 +40,8 @@ func (d *DirectReader) ReadAt(p []byte, offset int64) (done int, err error) {
 			d.start = at - at%windowBytes
 			// The file's own method would go on from the unaligned end of a short read.
 			n, err := unix.Pread(int(d.file.Fd()), d.window[:windowBytes], d.start)
-			if d.window = d.window[:max(n, 0)]; err != nil {
+			d.window = d.window[:max(n, 0)]
+			if err != nil {
 				return done, &os.PathError{Op: "read", Path: d.file.Name(), Err: err}
 			} else if at >= d.start+int64(n) {
 				return done, io.EOF

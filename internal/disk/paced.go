@@ -22,7 +22,8 @@ type paced struct {
 
 func (p *paced) Write(data []byte) (int, error) {
 	n, err := p.file.Write(data)
-	if p.unsynced += n; err == nil && p.unsynced >= pacedBytes {
+	p.unsynced += n
+	if err == nil && p.unsynced >= pacedBytes {
 		p.unsynced, err = 0, p.file.Sync()
 	}
 	return n, err

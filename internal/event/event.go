@@ -122,12 +122,14 @@ func (l *Log) Record(service, kind, message string) {
 func (l *Log) add(e entry) {
 	l.events = append(l.events, e)
 	l.counts[e.holder()]++
-	if l.unsaved++; len(l.events) <= maxEvents {
+	l.unsaved++
+	if len(l.events) <= maxEvents {
 		return
 	}
 	most := slices.Max(slices.Collect(maps.Values(l.counts)))
 	i := slices.IndexFunc(l.events, func(e entry) bool { return l.counts[e.holder()] == most })
-	if l.counts[l.events[i].holder()]--; most == 1 {
+	l.counts[l.events[i].holder()]--
+	if most == 1 {
 		delete(l.counts, l.events[i].holder())
 	}
 	if i >= len(l.events)-l.unsaved {
@@ -171,7 +173,8 @@ func (l *Log) Close() {
 func (l *Log) flush() {
 	l.mu.Lock()
 	unsaved, events := l.unsaved, l.events
-	if l.appended += unsaved; l.appended <= maxEvents {
+	l.appended += unsaved
+	if l.appended <= maxEvents {
 		events = newest(events, unsaved)
 	}
 	events, l.unsaved = slices.Clone(events), 0

@@ -44,7 +44,8 @@ func TestATenantsEventsOutliveAnothersFloodAndARestart(t *testing.T) {
 		log := Open(dir, "a", quiet)
 		log.ShareBy(func(service string) id.Tenant { return id.Tenant(service[:1]) })
 		for i := range 3 * maxEvents {
-			if log.Record("m"+strconv.Itoa(i%1000), "counted", ""); i%1000 == 0 {
+			log.Record("m"+strconv.Itoa(i%1000), "counted", "")
+			if i%1000 == 0 {
 				log.Record("alices", "counted", strconv.Itoa(i))
 			}
 		}

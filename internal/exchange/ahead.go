@@ -65,7 +65,8 @@ func (a *aheadStream) Write(p []byte) (int, error) {
 	defer time.AfterFunc(aheadTimeout, a.end).Stop()
 	var err error
 	if a.stream == nil {
-		if a.stream, err = a.mesh.Stream(a.ctx, a.to, aheadMethod); err == nil {
+		a.stream, err = a.mesh.Stream(a.ctx, a.to, aheadMethod)
+		if err == nil {
 			err = a.send([]byte(a.service))
 		}
 	}
@@ -173,7 +174,8 @@ type bodyPieces struct {
 
 func (b *bodyPieces) Read(p []byte) (n int, err error) {
 	if b.leftBytes == 0 && !b.ended {
-		if b.leftBytes, err = readPieceLength(b.stream); err != nil {
+		b.leftBytes, err = readPieceLength(b.stream)
+		if err != nil {
 			return 0, err
 		}
 		b.ended = b.leftBytes == 0

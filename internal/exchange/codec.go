@@ -60,8 +60,10 @@ func (req *Request) codeKind(c wire.Codec) {
 		return
 	}
 	date, longName := req.Stamp.Split()
-	if wire.Signed(c, &date); kind == kindQueuedWriteWithLongName {
-		if wire.Number(c, &longName); c.R != nil && longName < ShortNames {
+	wire.Signed(c, &date)
+	if kind == kindQueuedWriteWithLongName {
+		wire.Number(c, &longName)
+		if c.R != nil && longName < ShortNames {
 			c.R.Fail()
 		}
 	}
@@ -115,7 +117,8 @@ func (e *Refused) code(c wire.Codec) {
 	wire.List(c, &e.Members, func(member *id.Node) { wire.Text(c, member) })
 	wire.Number(c, &e.Version)
 	wire.Number(c, &e.Release)
-	if wire.Text(c, &e.Spec); e.Code == TooLate {
+	wire.Text(c, &e.Spec)
+	if e.Code == TooLate {
 		wire.Signed(c, &e.LedgerAge)
 	}
 }

@@ -121,7 +121,8 @@ func TestForwardCarriesEverything(t *testing.T) {
 	c := peertest.New(t, "a", "b")
 	Register(c.Mesh("b"), far, serverFunc(func(_ context.Context, req *Request) (*Answer, error) {
 		want, answer := sampleRequest(), sampleAnswer()
-		if want.Body = req.Body; !reflect.DeepEqual(req, want) {
+		want.Body = req.Body
+		if !reflect.DeepEqual(req, want) {
 			t.Errorf("the member got %+v", req)
 		}
 		answer.Body = req.Body.Retain()
@@ -135,7 +136,8 @@ func TestForwardCarriesEverything(t *testing.T) {
 			t.Fatal(err)
 		}
 		got, _ := answer.Body.Bytes()
-		if want.Body = answer.Body; !reflect.DeepEqual(answer, want) || !bytes.Equal(got, noise(size)) {
+		want.Body = answer.Body
+		if !reflect.DeepEqual(answer, want) || !bytes.Equal(got, noise(size)) {
 			t.Errorf("for %d bytes the gateway got %d, and %+v", size, len(got), answer)
 		}
 		answer.Body.Close()
@@ -155,7 +157,8 @@ func collectOnAFullDisk(t *testing.T, answers int) (*Spool, error) {
 		if err != nil {
 			return near, err
 		}
-		if t.Cleanup(answer.Body.Close); answer.Body.IsPassing() {
+		t.Cleanup(answer.Body.Close)
+		if answer.Body.IsPassing() {
 			if !bytes.Equal(testkit.Must(io.ReadAll(answer.Body.NewReader())), noise(1<<20)) {
 				t.Error("an answer that was passed on has changed")
 			}

@@ -81,7 +81,8 @@ func TestAllThatAStreamReleasedArrivesHoweverItEnds(t *testing.T) {
 		for range 20 {
 			answer := testkit.Must(Forward(t.Context(), c.Mesh("a"), spool, "b", sampleRequest()))
 			got, err := io.ReadAll(answer.Stream)
-			if answer.Close(); !bytes.Equal(got, data) || (err == nil) != errors.Is(end, io.EOF) {
+			answer.Close()
+			if !bytes.Equal(got, data) || (err == nil) != errors.Is(end, io.EOF) {
 				t.Fatalf("a stream that ended with %v gave %d bytes and %v", end, len(got), err)
 			}
 		}

@@ -131,7 +131,8 @@ func decodeReply(reply []byte) (*Answer, ticket, error) {
 	answer, err := decodeOutcome(kind, r)
 	parked := ticket{stream: kind == kindStream}
 	if answer != nil {
-		if parked.number = r.Uint(); parked.number == 0 {
+		parked.number = r.Uint()
+		if parked.number == 0 {
 			answer.Body = NewBody(r.Bytes())
 		} else {
 			parked.size = r.Int()

@@ -43,7 +43,8 @@ func (r *passingReader) Read(p []byte) (int, error) {
 	}
 	defer time.AfterFunc(arrivalTimeout, r.abandon).Stop()
 	n, err := r.source.Read(p[:min(int64(len(p)), r.leftBytes)])
-	if r.leftBytes -= int64(n); r.leftBytes == 0 {
+	r.leftBytes -= int64(n)
+	if r.leftBytes == 0 {
 		return n, nil
 	}
 	return n, unexpected(err)

@@ -61,7 +61,8 @@ type parkedAnswer struct {
 }
 
 func (p parkedAnswer) close() {
-	if p.answer.Close(); p.delivered != nil {
+	p.answer.Close()
+	if p.delivered != nil {
 		p.delivered()
 	}
 }
@@ -80,7 +81,8 @@ func (e *endpoint) serve(ctx context.Context, req *Request) (*Answer, error) {
 	if to == "" {
 		return e.server.Serve(ctx, req)
 	}
-	if req.RelayTo = ""; req.Write {
+	req.RelayTo = ""
+	if req.Write {
 		defer e.deliveries.begin(req)()
 	}
 	return Forward(ctx, e.mesh, e.spool, to, req)

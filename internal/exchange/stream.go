@@ -74,7 +74,8 @@ func (a *Answer) Close() {
 	if a == nil {
 		return
 	}
-	if a.Body.Close(); a.Stream != nil {
+	a.Body.Close()
+	if a.Stream != nil {
 		_ = a.Stream.Close() // nobody wants its bytes any more
 	}
 }

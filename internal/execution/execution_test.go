@@ -77,7 +77,8 @@ func TestAGateThatShutsWithinARecordIsReportedCleanly(t *testing.T) {
 			io.Closer
 		}{io.MultiReader(io.LimitReader(source, headBytes+2), iotest.ErrReader(errors.New("deposed"))), source}
 	})
-	if expectInterruption(t, err); out != "" || !strings.Contains(err.Error(), "deposed") {
+	expectInterruption(t, err)
+	if out != "" || !strings.Contains(err.Error(), "deposed") {
 		t.Fatalf("got %q and %v", out, err)
 	}
 }

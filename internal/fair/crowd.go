@@ -123,7 +123,8 @@ func (c *Crowd) shed() bool {
 		if seen == 0 || r.worseThan(worst) {
 			worst = r
 		}
-		if seen++; seen == sampleSize {
+		seen++
+		if seen == sampleSize {
 			break
 		}
 	}
@@ -166,7 +167,8 @@ func (p *Place) Weigh(weight int64) {
 	p.crowd.mu.Lock()
 	defer p.crowd.mu.Unlock()
 	p.crowd.remove(p)
-	if p.weight = weight; p.serving == 0 && !p.left {
+	p.weight = weight
+	if p.serving == 0 && !p.left {
 		p.crowd.add(p)
 	}
 }
@@ -176,7 +178,8 @@ func (p *Place) Reassign(client string) {
 	p.crowd.mu.Lock()
 	defer p.crowd.mu.Unlock()
 	p.crowd.remove(p)
-	if p.client = client; p.serving == 0 && !p.left {
+	p.client = client
+	if p.serving == 0 && !p.left {
 		p.crowd.add(p)
 	}
 }
@@ -243,7 +246,8 @@ func (p *Place) EndServing() {
 	for ; p != nil; p = p.within {
 		p.paidUntil.Store(max(p.paidUntil.Load(), int64(time.Since(epoch))))
 		p.crowd.mu.Lock()
-		if p.serving--; p.serving == 0 && !p.left {
+		p.serving--
+		if p.serving == 0 && !p.left {
 			p.since = time.Since(epoch)
 			p.crowd.add(p)
 		}

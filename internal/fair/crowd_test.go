@@ -28,10 +28,12 @@ func TestACrowdShedsTheStalledAndThenTheGreedy(t *testing.T) {
 		if want := []string{"silent", "trickling", "heavy"}; !slices.Equal(shed, want) {
 			t.Errorf("%v were shed, want %v", shed, want)
 		}
-		if light.Leave(); crowd.Shed() {
+		light.Leave()
+		if crowd.Shed() {
 			t.Errorf("%v were shed, though the last was being served or had left", shed)
 		}
-		if served.EndServing(); !crowd.Shed() || len(crowd.held) > 0 {
+		served.EndServing()
+		if !crowd.Shed() || len(crowd.held) > 0 {
 			t.Errorf("at the end the crowd holds %v", crowd.held)
 		}
 	})
@@ -60,7 +62,8 @@ func TestAnIdleStreamIsNotTakenForAStall(t *testing.T) {
 		join("b", "greedy").BeginStreaming()
 		join("c", "silent")
 		time.Sleep(2 * stalledAfter)
-		if crowd.ShedOver(2); !slices.Equal(shed, []string{"silent", "greedy"}) {
+		crowd.ShedOver(2)
+		if !slices.Equal(shed, []string{"silent", "greedy"}) {
 			t.Errorf("%v were shed", shed)
 		}
 	})

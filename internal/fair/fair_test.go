@@ -47,7 +47,8 @@ func TestAPoolForgetsWhoHoldsNothing(t *testing.T) {
 	if !p.Take(a, 10) || p.TakeFrom(a, 10, 12) {
 		t.Error("what is available was not heeded")
 	}
-	if p.Give(a, 10); len(p.tenants)+len(p.services) > 0 || p.Used() != 0 {
+	p.Give(a, 10)
+	if len(p.tenants)+len(p.services) > 0 || p.Used() != 0 {
 		t.Errorf("it holds %v and %v", p.tenants, p.services)
 	}
 }

@@ -45,7 +45,8 @@ func (t *Turns) Await(ctx context.Context, tenant string, waits func()) (end fun
 		waits()
 	}
 	leave := sync.OnceFunc(func() { t.leave(own) })
-	if notify.Await(ctx, own.come); ctx.Err() != nil {
+	notify.Await(ctx, own.come)
+	if ctx.Err() != nil {
 		leave()
 		return nil, context.Cause(ctx)
 	}

@@ -51,7 +51,8 @@ func TestATurnComesWhenPlacesGrowOrAnotherLapses(t *testing.T) {
 		}
 		wantAfter := func(wait time.Duration, want int64) {
 			t.Helper()
-			if time.Sleep(wait); begun.Load() != want {
+			time.Sleep(wait)
+			if begun.Load() != want {
 				t.Errorf("%d have begun, want %d", begun.Load(), want)
 			}
 		}

@@ -27,7 +27,8 @@ func TestAPrioritySemaphoreLetsTheBusiestThroughFirst(t *testing.T) {
 		synctest.Wait()
 		busyness[2] = 4 // a request has come for it meanwhile
 		leave()
-		if synctest.Wait(); !slices.Equal(order, []int{1, 2, 3, 0}) || gate.free != 1 {
+		synctest.Wait()
+		if !slices.Equal(order, []int{1, 2, 3, 0}) || gate.free != 1 {
 			t.Errorf("they went through as %v, and left %d places free", order, gate.free)
 		}
 	})

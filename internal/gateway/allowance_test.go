@@ -34,7 +34,8 @@ func TestOnlyAClientThatKeepsReadingWaitsForASnapshot(t *testing.T) {
 				})
 				w.set("b", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
 					if req.Need.MinVersion > shown && req.MaxWait > start {
-						if time.Sleep(start); !c.stuck {
+						time.Sleep(start)
+						if !c.stuck {
 							shown = newest
 						}
 					}

@@ -49,7 +49,8 @@ func (r *anonymousReads) begin(url urlDigest, now time.Duration) bool {
 func (r *anonymousReads) end(url urlDigest, appDeclined bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.running--; !appDeclined {
+	r.running--
+	if !appDeclined {
 		delete(r.nextAt, url)
 	}
 }

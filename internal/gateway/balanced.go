@@ -57,7 +57,8 @@ func (r *route) choose(c choice, primaryWorks bool) (s selection, ok bool) {
 		}
 	}
 	s.now = r.now()
-	if s.Choice, ok = r.balancer.Choose(s.now, s.usual, read, candidates); ok {
+	s.Choice, ok = r.balancer.Choose(s.now, s.usual, read, candidates)
+	if ok {
 		s.node, s.Candidate = nodes[s.Index], candidates[s.Index]
 	}
 	return s, ok
@@ -93,7 +94,8 @@ func (r *route) pickBalanced(c choice, primaryWorks bool) (t target, ok bool) {
 		s.Candidate = balance.Candidate{Target: &r.members[r.primary].reads, Trip: r.peers.RTT(r.primary)}
 	}
 	s.Trip += c.allowance // A wait that the read has asked for is no sign of a slow member.
-	if t.ticket = s.Send(s.now, s.usual); s.HasRival {
+	t.ticket = s.Send(s.now, s.usual)
+	if s.HasRival {
 		t.hedgeAfter = t.ticket.HedgeAfter()
 	}
 	return t, true

@@ -66,7 +66,8 @@ func (v *clientRequest) isNewEnough(e *cache.Entry, need consistency.Need) bool 
 
 // respondFromCache counts no demand, since no copy would serve the client sooner.
 func (v *clientRequest) respondFromCache(a *exchange.Answer, static bool) {
-	if a.ServedBy = v.cfg.Site; a.PrimaryNode != v.svc.Primary {
+	a.ServedBy = v.cfg.Site
+	if a.PrimaryNode != v.svc.Primary {
 		a.Primary = cmp.Or(v.cfg.Directory.Sites()[v.svc.Primary], a.Primary)
 	}
 	v.session.setsNoCookie = static || a.Version <= v.session.token.Version

@@ -49,7 +49,8 @@ func TestEveryHitIsAResponseThatACopyCouldHaveGivenItsClient(t *testing.T) {
 			c.set("a", c.app)
 			for step := 0; step < 400 && !t.Failed(); step++ {
 				path := oneOf(c.random, "/linearizable", "/session", "/eventual", "/static/a")
-				if c.change(path); c.read(path) {
+				c.change(path)
+				if c.read(path) {
 					hits[path]++
 				}
 			}
@@ -68,7 +69,8 @@ func (c *cacheTrial) app(_ context.Context, req *exchange.Request) (*exchange.An
 	if req.Need.Linearizable {
 		page.Version = c.latest()
 	}
-	if page.Release = c.releases[page.Version]; page.Release != req.Release {
+	page.Release = c.releases[page.Version]
+	if page.Release != req.Release {
 		return nil, &exchange.Refused{Code: exchange.AppFailed} // The site is cut off from that release.
 	}
 	for _, name := range loginFields {
@@ -116,7 +118,8 @@ func (c *cacheTrial) read(path string) bool {
 		header = append(header, oneOf(c.random, loginFields...), user)
 	}
 	response := c.get(path, header...)
-	if synctest.Wait(); response.StatusCode == http.StatusOK {
+	synctest.Wait()
+	if response.StatusCode == http.StatusOK {
 		if fault := c.judge(path, user, sent, response); fault != "" {
 			c.t.Errorf("%s with %q and %+v %s: %v", path, header, sent, fault, response.Header)
 		}

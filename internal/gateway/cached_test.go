@@ -130,7 +130,8 @@ func TestAKeptResponseHidesNoWriteThatTheLevelPromises(t *testing.T) {
 			t.Errorf("%s changed the token", path)
 		}
 		s.version++
-		if s.do(request(http.MethodPut, path, "")); bodyOf(s.get(path)) != "7" {
+		s.do(request(http.MethodPut, path, ""))
+		if bodyOf(s.get(path)) != "7" {
 			t.Errorf("%s was kept after a write to it", path)
 		}
 	}
@@ -334,7 +335,8 @@ func TestAStaticFileIsKeptOnlyIfTheAppGivesItToAStranger(t *testing.T) {
 		expect(t, s.get("/static/upload"), http.StatusUnauthorized, "")
 
 		s.get("/static/app.js", "Cookie", "ada")
-		if synctest.Wait(); !isHit(s.get("/static/app.js", "Cookie", "bob")) {
+		synctest.Wait()
+		if !isHit(s.get("/static/app.js", "Cookie", "bob")) {
 			t.Error("a file that only users ask for is never kept")
 		}
 	})
@@ -416,11 +418,13 @@ func TestEveryKindOfWriteDropsItsURL(t *testing.T) {
 			s := newShelfWorld(t, queued, "Cache-Control", "max-age=60")
 			s.cfg.Queue = new(fakeQueue)
 			app := s.members["a"]
-			if s.get("/eventual"); c.err != nil {
+			s.get("/eventual")
+			if c.err != nil {
 				s.set("a", failing(c.err))
 			}
 			c.write(s)
-			if s.set("a", app); isHit(s.get("/eventual")) || !isHit(s.get("/eventual")) {
+			s.set("a", app)
+			if isHit(s.get("/eventual")) || !isHit(s.get("/eventual")) {
 				t.Errorf("after a write %s, the page was not fetched exactly once more", name)
 			}
 		})

@@ -70,7 +70,8 @@ func (u *callUpload) setTimed(isTimed bool) {
 	if u.isTimed && !u.unread.Stop() {
 		u.channel.held.Add(-1)
 	}
-	if u.isTimed = isTimed && !u.hasEnded; u.isTimed {
+	u.isTimed = isTimed && !u.hasEnded
+	if u.isTimed {
 		u.unread = time.AfterFunc(heldAfter, func() { u.channel.held.Add(1) })
 	}
 }

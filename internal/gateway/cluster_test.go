@@ -81,7 +81,8 @@ func TestEveryStatusTellsTheTruthUnderFaults(t *testing.T) {
 			for ctx.Err() == nil {
 				uri := fmt.Sprint("/", sent.Add(1))
 				status := w.do(request("POST", uri, "body")).StatusCode
-				if statuses.Store(uri, status); status == 200 {
+				statuses.Store(uri, status)
+				if status == 200 {
 					served.Add(1)
 				} else {
 					failed.Add(1)
@@ -124,7 +125,8 @@ func TestEveryStatusTellsTheTruthUnderFaults(t *testing.T) {
 			t.Errorf("%s got %d and ran %d times", uri, status, runs)
 		}
 	}
-	if t.Logf("statuses: %v", counts); counts[503] == 0 || counts[504] == 0 {
+	t.Logf("statuses: %v", counts)
+	if counts[503] == 0 || counts[504] == 0 {
 		t.Error("the faults did not bring about every outcome")
 	}
 }
@@ -133,7 +135,8 @@ func benchmarkWrites(b *testing.B, w *world) {
 	r := request("POST", "/bookings", "", headerSession, w.token(2, 5), "Accept", "*/*", "User-Agent", "bench")
 	for b.Loop() {
 		recorder := httptest.NewRecorder()
-		if w.ServeHTTP(recorder, r); recorder.Code != 200 {
+		w.ServeHTTP(recorder, r)
+		if recorder.Code != 200 {
 			b.Fatal(recorder.Body)
 		}
 	}

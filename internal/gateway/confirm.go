@@ -32,7 +32,8 @@ func (r *route) poll(primary id.Node) *readindex.Poll {
 
 // offerToConfirm has the attempt take an answer that the poll, if there is one, must confirm.
 func (a *attempt) offerToConfirm(poll *readindex.Poll) {
-	if a.poll = poll; poll != nil {
+	a.poll = poll
+	if poll != nil {
 		a.req.Header = a.req.Header.Clone() // other attempts share it
 		exchange.TakesClaim.Set(a.req.Header)
 	}

@@ -62,7 +62,8 @@ func (p *pace) begin() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.putOff()
-	if p.isWriting, p.delivered = true, 0; p.timer != nil {
+	p.isWriting, p.delivered = true, 0
+	if p.timer != nil {
 		p.timer.Reset(paceInterval)
 	} else if p.link != nil {
 		p.timer = time.AfterFunc(paceInterval, p.look)
@@ -72,7 +73,8 @@ func (p *pace) begin() {
 func (p *pace) end() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.isWriting = false; p.timer != nil {
+	p.isWriting = false
+	if p.timer != nil {
 		p.timer.Stop()
 	}
 }

@@ -194,7 +194,8 @@ func TestHangingUpCancelsOnlyReads(t *testing.T) {
 			client, hangUp := context.WithCancel(t.Context())
 			defer hangUp()
 			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-				if hangUp(); !errors.Is(ctx.Err(), want) {
+				hangUp()
+				if !errors.Is(ctx.Err(), want) {
 					t.Errorf("%s: the attempt's context has error %v", method, ctx.Err())
 				}
 				return primaryAt("a", 1)(ctx, req)

@@ -85,7 +85,8 @@ func (d *desertion) note(now time.Time, f fate) bool {
 	switch f {
 	case clientLeft:
 		// Some clients leave any service, so a few must not prolong the wariness that makes signs of them.
-		if d.left++; d.seconds >= desertedSeconds || isWary && d.seconds > 0 {
+		d.left++
+		if d.seconds >= desertedSeconds || isWary && d.seconds > 0 {
 			d.noticedAt = now
 		}
 		if d.seconds >= desertedSeconds || isWary && !d.lastWasPrompt {

@@ -32,7 +32,8 @@ func (w *world) impatiently(method, path string, length time.Duration) (firstTim
 					refused.Add(1)
 					<-client.Done()
 				}
-				if leave(); answered {
+				leave()
+				if answered {
 					if attempt == 0 && isLast {
 						prompt.Add(1)
 					}
@@ -124,7 +125,8 @@ func TestOnlyACrowdThatKeepsLeavingGetsOthersRefused(t *testing.T) {
 					}
 				})
 			}
-			if clients.Wait(); refusals.Load() > 0 != wantRefusals {
+			clients.Wait()
+			if refusals.Load() > 0 != wantRefusals {
 				t.Errorf("beside %d clients that leave, %d files were refused", deserters, refusals.Load())
 			}
 		})
@@ -166,7 +168,8 @@ func TestAFewClientsThatLeaveDoNotKeepAnOverloadGoing(t *testing.T) {
 			})
 			<-time.After(10 * ms)
 		}
-		if clients.Wait(); refusals.Load() > 0 {
+		clients.Wait()
+		if refusals.Load() > 0 {
 			t.Errorf("30 s after the storm, %d of 1000 requests were refused", refusals.Load())
 		}
 	})

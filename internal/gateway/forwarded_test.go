@@ -51,7 +51,8 @@ func TestNoClientChoosesItsAddressOrPathByAFieldThatAProxyPassesOn(t *testing.T)
 		} {
 			r := request("GET", "/", "", "X-Forwarded-For", "127.0.0.1, 203.0.113.9", field, "127.0.0.1")
 			r.RemoteAddr, w.attempts = sender, nil
-			if w.do(r); w.attempts[0].req.Header.Get(field) != want {
+			w.do(r)
+			if w.attempts[0].req.Header.Get(field) != want {
 				t.Errorf("from %s the app got %v", sender, w.attempts[0].req.Header)
 			}
 		}

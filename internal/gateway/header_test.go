@@ -20,7 +20,8 @@ func TestCookiesAreWrittenAsNetHTTPWould(t *testing.T) {
 	for _, secure := range []bool{false, true} {
 		want := http.Cookie{Name: "a", Value: "b", Path: "/", HttpOnly: true, Secure: secure, SameSite: http.SameSiteLaxMode}
 		h := http.Header{}
-		if (&session{secure: secure}).setCookie(h, "a", "b"); h.Get("Set-Cookie") != want.String() {
+		(&session{secure: secure}).setCookie(h, "a", "b")
+		if h.Get("Set-Cookie") != want.String() {
 			t.Errorf("got %q, want %q", h.Get("Set-Cookie"), want.String())
 		}
 	}

@@ -274,7 +274,8 @@ func TestAStoppingNodeLeavesANewHTTP2ConnectionAlone(t *testing.T) {
 		if !dismissed(1) || dismissed(2) {
 			t.Errorf("a new connection is dismissed: %v in HTTP/1, %v in HTTP/2", dismissed(1), dismissed(2))
 		}
-		if <-time.After(youngFor); !dismissed(2) {
+		<-time.After(youngFor)
+		if !dismissed(2) {
 			t.Error("an older one is kept")
 		}
 	})

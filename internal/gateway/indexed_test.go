@@ -56,7 +56,8 @@ func (w *indexedWorld) read(t *testing.T, path string, n int, limit time.Duratio
 		began := time.Now()
 		resp := w.do(request(http.MethodGet, path, ""))
 		expect(t, resp, 200, "")
-		if servedBy[resp.Header.Get("Driftwell-Served-By")]++; time.Since(began) > limit {
+		servedBy[resp.Header.Get("Driftwell-Served-By")]++
+		if time.Since(began) > limit {
 			slow++
 		}
 		time.Sleep(10 * time.Millisecond)

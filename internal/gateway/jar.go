@@ -57,7 +57,8 @@ func (j *jar) awaitsFirstProof() bool {
 // readJar turns a browser away from any host but the home, whose cookies would not learn what it saw there.
 func (v *clientRequest) readJar() *problem {
 	j := &v.session.jar
-	if *j = (jar{}); !v.session.inBrowser || v.cfg.Domain == "" {
+	*j = (jar{})
+	if !v.session.inBrowser || v.cfg.Domain == "" {
 		return nil
 	}
 	home := v.svc.Spec.HomeIn(v.cfg.Domain)

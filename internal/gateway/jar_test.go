@@ -104,7 +104,8 @@ func TestAProofComesOnlyFromALinearizableReadOfThisRelease(t *testing.T) {
 	if got := b.reads(3); got != "far far near" {
 		t.Errorf("after weak reads, a read that was refused and two more were %s", got)
 	}
-	if b.svc.Release++; b.reads(2) != "far near" {
+	b.svc.Release++
+	if b.reads(2) != "far near" {
 		t.Error("a deploy did not cost exactly one linearizable read")
 	}
 }
@@ -175,7 +176,8 @@ func TestABrowserNeverReadsLessThanItHasSeen(t *testing.T) {
 			case n < 7:
 				send(http.MethodGet, home+"/eventual")
 			case n < 18:
-				if send(http.MethodGet, home+"/session"); shown < seen {
+				send(http.MethodGet, home+"/session")
+				if shown < seen {
 					t.Fatalf("seed %d: a browser that has seen version %d is shown %d", seed, seen, shown)
 				} else if !b.lastRequest().Need.Linearizable {
 					near++

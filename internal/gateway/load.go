@@ -136,7 +136,8 @@ type transfer struct {
 
 // grow counts n more bytes as buffered.
 func (t *transfer) grow(n int64) {
-	if t.bytes += n; t.bytes <= exchange.TinyBytes {
+	t.bytes += n
+	if t.bytes <= exchange.TinyBytes {
 		return
 	}
 	if t.place == nil {

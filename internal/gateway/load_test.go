@@ -139,7 +139,8 @@ func TestOneTenantsRequestsAndLongHeadsLeaveRoomForAnother(t *testing.T) {
 			w := newWorld(t, func(cfg *Config) { cfg.MaxNodeRequests, cfg.MaxNodeHeadBytes = 100, 32<<20 })
 			arrived := make(chan bool, 1000)
 			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-				if arrived <- true; req.Service.Name != "honest" {
+				arrived <- true
+				if req.Service.Name != "honest" {
 					<-t.Context().Done()
 				}
 				return primaryAt("a", 1)(ctx, req)

@@ -115,7 +115,8 @@ func TestWithoutAFreshStampOnlyThePrimaryTakesAWrite(t *testing.T) {
 					q := &fakeQueue{noStamp: true}
 					w := queueingWorld(t, q)
 					w.set("a", test.member)
-					if expect(t, w.do(request("POST", path, "x")), test.status, test.code); len(q.keys) > 0 {
+					expect(t, w.do(request("POST", path, "x")), test.status, test.code)
+					if len(q.keys) > 0 {
 						t.Error("the write was queued")
 					}
 				})
@@ -151,7 +152,8 @@ func TestAClientThatHangsUpDoesNotMakeOthersWaitForAPrimaryThatIsOutOfReach(t *t
 		defer cancel()
 		w.do(request("POST", "/always", "x").WithContext(impatient))
 		began := time.Now()
-		if expect(t, w.do(request("POST", "/always", "x")), 503, codeUnavailable); time.Since(began) > 0 {
+		expect(t, w.do(request("POST", "/always", "x")), 503, codeUnavailable)
+		if time.Since(began) > 0 {
 			t.Errorf("the refusal took %v", time.Since(began))
 		}
 	})
@@ -189,7 +191,8 @@ func TestALocationTellsItsCallerAlone(t *testing.T) {
 					t.Errorf("strangers reached %s", path)
 				}
 				resp := w.do(request("GET", location, "", "Cookie", "user=ada; "+cookiePrefix+".2.0="+w.token(2, 0)))
-				if expect(t, resp, test.status, test.code); resp.Header.Get("Cache-Control") != "no-store" {
+				expect(t, resp, test.status, test.code)
+				if resp.Header.Get("Cache-Control") != "no-store" {
 					t.Error("a cache may keep the answer")
 				}
 				for _, a := range w.attempts {
@@ -392,7 +395,8 @@ func TestALocationAsksForTheCallerOfItsOwnWrite(t *testing.T) {
 	ada, location := exchange.CallerOf("k", write.Header), w.do(write).Header.Get("Location")
 	askedFor := func(location string, header ...string) exchange.Caller {
 		response := w.do(request("GET", location, "", header...))
-		if expect(t, response, http.StatusAccepted, ""); response.Header.Get("Location") != location {
+		expect(t, response, http.StatusAccepted, "")
+		if response.Header.Get("Location") != location {
 			t.Errorf("%s leads on to %s", location, response.Header.Get("Location"))
 		}
 		caller, found := exchange.CallerIn(w.attempts[len(w.attempts)-1].req.Header)

@@ -92,7 +92,8 @@ func TestAMemberThatIsCutOffFromTheOthersGoesThroughAnyNode(t *testing.T) {
 		expect(t, w.do(request("POST", "/", "x")), 200, "")
 		synctest.Wait()
 		w.path()
-		if expect(t, w.do(request("POST", "/", "x")), 200, ""); w.path() != "linked" {
+		expect(t, w.do(request("POST", "/", "x")), 200, "")
+		if w.path() != "linked" {
 			t.Error("the next write had to look for a way again")
 		}
 	})

@@ -72,7 +72,8 @@ func (l *newestRules) learn(refused *exchange.Refused, used Service) (err error)
 		if err := json.Unmarshal([]byte(refused.Spec), r.spec); err != nil {
 			return err
 		}
-		if r.router, err = r.spec.Router(); err != nil {
+		r.router, err = r.spec.Router()
+		if err != nil {
 			return err
 		} else if r.router.Digest() == corrects && r.spec.Private == used.Spec.Private {
 			return errSameRouting

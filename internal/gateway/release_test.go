@@ -82,7 +82,8 @@ func TestAGatewayLearnsTheReleaseThatHasItsRecordsNumber(t *testing.T) {
 		told = &next
 		expect(t, w.do(request("GET", "/", "")), 200, "")
 		before := len(w.attempts)
-		if expect(t, w.do(request("GET", "/", "")), 200, ""); len(w.attempts) != before+1 {
+		expect(t, w.do(request("GET", "/", "")), 200, "")
+		if len(w.attempts) != before+1 {
 			t.Errorf("the next request took %d attempts", len(w.attempts)-before)
 		}
 	})
@@ -102,7 +103,8 @@ func TestAGatewayMakesKeysByTheVersionThatItsGroupHasGoneBackTo(t *testing.T) {
 		})
 		expect(t, w.do(request("POST", "/", "", headerSession, token)), 200, "")
 		before := len(w.attempts)
-		if expect(t, w.do(request("POST", "/", "")), 200, ""); len(w.attempts) != before+1 {
+		expect(t, w.do(request("POST", "/", "")), 200, "")
+		if len(w.attempts) != before+1 {
 			t.Errorf("the next write took %d attempts", len(w.attempts)-before)
 		}
 	})

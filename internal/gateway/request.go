@@ -60,7 +60,8 @@ func newRequest(svc id.Service, r *http.Request, cfg *Config, write bool) (*exch
 	removeSessionCookies(req.Header)
 	delete(req.Header, "Expect") // the body is already on its way
 	cfg.Proxies.setForwarded(req.Header, r, cfg.ProxyFields)
-	if exchange.TakesStream.Set(req.Header); opensWebSocket(r) {
+	exchange.TakesStream.Set(req.Header)
+	if opensWebSocket(r) {
 		exchange.OpensWebSocket.Set(req.Header)
 	}
 	return req, nil

@@ -121,7 +121,8 @@ func (a *uploadAttempt) keepMore() {
 // Close ends a read that is waiting.
 func (a *uploadAttempt) Close() (err error) {
 	a.closing.Do(func() {
-		if close(a.closed); a.isPassing.Load() {
+		close(a.closed)
+		if a.isPassing.Load() {
 			err = a.source.Close()
 		}
 	})

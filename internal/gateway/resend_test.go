@@ -42,7 +42,8 @@ func (a *choosyApp) serve(conn net.Conn) {
 			continue
 		}
 		call := data.StreamID
-		if bodies[call] += string(data.Data()); len(bodies[call]) >= a.readBytes && !a.hasTurned.Swap(true) {
+		bodies[call] += string(data.Data())
+		if len(bodies[call]) >= a.readBytes && !a.hasTurned.Swap(true) {
 			refused, err = call, a.turnAway(f, call)
 			close(a.turned)
 		} else if data.StreamEnded() {
@@ -101,7 +102,8 @@ func TestACallIsSentAgainIfItsConnectionIsRetiredJustBeforeItsHead(t *testing.T)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { retireFirst() }})
 	body := io.NopCloser(strings.NewReader("order"))
 	response, err := newWorld(t).sendCall(testkit.Must(http.NewRequestWithContext(ctx, "POST", "http://app/", body)))
-	if testkit.Check(t, err); response.Body.Close() != nil || <-app.taken != "order" || len(app.taken) > 0 {
+	testkit.Check(t, err)
+	if response.Body.Close() != nil || <-app.taken != "order" || len(app.taken) > 0 {
 		t.Error("the app has not taken the call once, and whole")
 	}
 }

@@ -80,7 +80,8 @@ func (s *saturation) saturated() bool {
 	s.arrivals++
 	if elapsed := time.Since(s.sampled); elapsed >= sampleInterval && s.runQueue != nil {
 		isFlood := elapsed < min(time.Duration(s.arrivals)*floodGap, saturatedAfter)
-		if s.sampled, s.arrivals = time.Now(), 0; isFlood && s.runQueue() >= longRunQueue {
+		s.sampled, s.arrivals = time.Now(), 0
+		if isFlood && s.runQueue() >= longRunQueue {
 			// The queue is always long when the host gives the processor back, so that time counts for little.
 			s.longFor = min(s.longFor+min(elapsed, 2*sampleInterval), saturatedAfter)
 		} else {
@@ -97,7 +98,8 @@ func (g *Gateway) Overloaded() map[string]bool {
 	services := map[string]bool{}
 	for name, s := range g.services {
 		for _, t := range s.throttles() {
-			if t.mu.Lock(); time.Since(t.saturatedAt) < liftAfter {
+			t.mu.Lock()
+			if time.Since(t.saturatedAt) < liftAfter {
 				services[id.ParentOf(name)] = true
 			}
 			t.mu.Unlock()

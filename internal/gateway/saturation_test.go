@@ -17,7 +17,8 @@ func TestAFewRequestsOnABusyNodeAreNoFlood(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		s := saturation{runQueue: func() int { return longRunQueue }}
 		for i := range 1000 {
-			if <-time.After(5 * ms); s.saturated() {
+			<-time.After(5 * ms)
+			if s.saturated() {
 				t.Fatalf("request %d, at 200 a second, was taken for a flood", i)
 			}
 		}
@@ -74,7 +75,8 @@ func refusedOnASaturatedNode(t *testing.T, services []string) (_ *world, refused
 		for i := range requests {
 			clients.Go(func() {
 				r := request(http.MethodPost, "/", "")
-				if r.Host = services[i%len(services)]; w.do(r).StatusCode != http.StatusOK {
+				r.Host = services[i%len(services)]
+				if w.do(r).StatusCode != http.StatusOK {
 					w.locked(func() { refused[r.Host]++ })
 				}
 			})
@@ -102,7 +104,8 @@ func TestManySmallServicesThatSaturateANodeHaveTheirExcessRefused(t *testing.T) 
 		if len(refused) != len(smallServices()) || len(w.Overloaded()) != len(refused) {
 			t.Errorf("the refusals are %v, and the gateway reports %v", refused, w.Overloaded())
 		}
-		if <-time.After(liftAfter); len(w.Overloaded()) > 0 {
+		<-time.After(liftAfter)
+		if len(w.Overloaded()) > 0 {
 			t.Errorf("afterwards it reports %v", w.Overloaded())
 		}
 	})

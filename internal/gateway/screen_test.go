@@ -67,7 +67,8 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 			t.Error("a health check was refused")
 		}
 
-		if <-time.After(screenFor); w.Refusing() {
+		<-time.After(screenFor)
+		if w.Refusing() {
 			t.Error("the gateway still wants to be asked after the overload")
 		}
 	})

@@ -75,7 +75,8 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 	if req.Write {
 		primary = v.state.route.likelyPrimary(v.svc)
 	}
-	if req.Body, p = v.readBody(v.maxBodyBytes(), primary); p != nil {
+	req.Body, p = v.readBody(v.maxBodyBytes(), primary)
+	if p != nil {
 		return p
 	}
 	defer req.Body.Close()
@@ -83,7 +84,8 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 	start := time.Now()
 	answer, p := v.admitAndDeliver(req, throttle)
 	v.seen.Answered = (answer != nil || p.Status < http.StatusInternalServerError) && v.r.Context().Err() == nil
-	if v.seen.Unanswered = !v.seen.Answered; answer == nil {
+	v.seen.Unanswered = !v.seen.Answered
+	if answer == nil {
 		return p
 	}
 	req.Body.Close()
@@ -94,7 +96,8 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 // respond takes over the app's answer. A stream is relayed later, once the request has been counted.
 func (v *clientRequest) respond(answer *exchange.Answer, took time.Duration) {
 	v.seen.Status, v.seen.AppAnswered, v.seen.BesideApp = answer.Status, true, took-answer.Timing.App
-	if v.setHead(answer, took); answer.Stream != nil {
+	v.setHead(answer, took)
+	if answer.Stream != nil {
 		v.stream = answer
 		return
 	}
@@ -128,7 +131,8 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 		req.SetRouting(v.svc.Router.Digest())
 	}
 	req.Need.Linearizable = req.Need.Linearizable || v.session.mayHaveSeenMore(route.Level, len(v.svc.Spec.Hosts) > 0)
-	if v.isStatic = route.Level == consistency.Static; v.isStatic && !v.session.token.IsWithin(v.svc.Release) {
+	v.isStatic = route.Level == consistency.Static
+	if v.isStatic && !v.session.token.IsWithin(v.svc.Release) {
 		req.Need.MinVersion = v.session.token.Version // A member that has it will name any later release.
 	}
 	if v.isStatic && cache.IsPlainGet(v.r) {

@@ -53,7 +53,8 @@ func TestABurstLeavesFewCookiesAndSetsNoBrowserBack(t *testing.T) {
 			}
 			random.Shuffle(requests, func(i, j int) { onTheirWay[i], onTheirWay[j] = onTheirWay[j], onTheirWay[i] })
 			for _, arrive := range onTheirWay {
-				if arrive(); len(jar.Cookies(shop)) > mostCookies {
+				arrive()
+				if len(jar.Cookies(shop)) > mostCookies {
 					t.Fatalf("seed %d: the browser has %d cookies", seed, len(jar.Cookies(shop)))
 				}
 				if next := browse(); seed >= 5 && random.IntN(50) == 0 {
@@ -63,7 +64,8 @@ func TestABurstLeavesFewCookiesAndSetsNoBrowserBack(t *testing.T) {
 
 			version *= 3
 			browse()()
-			if browse()(); need.Linearizable || len(jar.Cookies(shop)) != 1 {
+			browse()()
+			if need.Linearizable || len(jar.Cookies(shop)) != 1 {
 				t.Errorf("seed %d: afterwards it reads with %+v, and has %v", seed, need, jar.Cookies(shop))
 			}
 		})
@@ -185,7 +187,8 @@ func TestRequestsThatOverlapLeaveFewCookies(t *testing.T) {
 						t.Fatalf("the browser has %d cookies", len(jar.Cookies(shop)))
 					}
 					if random.IntN(10) == 0 {
-						if browse("/session"); !need.Linearizable && (need.MinVersion < seen || path == "/events") {
+						browse("/session")
+						if !need.Linearizable && (need.MinVersion < seen || path == "/events") {
 							t.Fatalf("a browser that has seen %d reads with %+v", seen, need)
 						}
 					}
@@ -204,7 +207,8 @@ func TestOldTokensAreTakenAfterARestoreFromABackupWithoutTheirKey(t *testing.T) 
 	}
 	for _, token := range []string{old(7), old(7) + "," + old(0)} {
 		answer := w.do(request(http.MethodGet, "/session", "", headerSession, token))
-		if expect(t, answer, http.StatusOK, ""); answer.Header.Get(headerSession) != w.token(2, 5) {
+		expect(t, answer, http.StatusOK, "")
+		if answer.Header.Get(headerSession) != w.token(2, 5) {
 			t.Errorf("%s is replaced by %s", token, answer.Header.Get(headerSession))
 		}
 	}
@@ -265,7 +269,8 @@ func TestABrowserKeepsAMarkForAsLongAsItHasAStream(t *testing.T) {
 		case n < 4:
 			ended = opened
 		case n < 10:
-			if browse("/session"); !fresh && heard > ended {
+			browse("/session")
+			if !fresh && heard > ended {
 				t.Fatalf("a browser with an open stream has only the cookies %v", jar.Cookies(shop))
 			} else if !fresh {
 				unmarked++
@@ -510,7 +515,8 @@ func TestALaterIncarnationsTokenIsRefusedUntilTheCatalogShowsThatItWasUndone(t *
 		send := func(header ...string) *http.Response { return w.do(request(http.MethodGet, "/session", "", header...)) }
 		for range 3 {
 			answer := send(headerSession, w.token(3, 9))
-			if expect(t, answer, http.StatusServiceUnavailable, codeUnavailable); answer.Header.Get(headerSession) != w.token(3, 9) || asked != 1 {
+			expect(t, answer, http.StatusServiceUnavailable, codeUnavailable)
+			if answer.Header.Get(headerSession) != w.token(3, 9) || asked != 1 {
 				t.Fatalf("the token became %s, after %d questions", answer.Header.Get(headerSession), asked)
 			}
 		}
@@ -580,7 +586,8 @@ func TestABrowserThatUsesBothFormsOfANameReadsItsWrite(t *testing.T) {
 	write := request(http.MethodPost, "/", "", "Sec-Fetch-Site", "same-origin")
 	write.Host, write.URL.Host = "shop.edge.example", "shop.edge.example"
 	answer := w.do(write)
-	if b.jar.SetCookies(write.URL, answer.Cookies()); answer.Header.Get(headerSession) != w.token(2, 7) {
+	b.jar.SetCookies(write.URL, answer.Cookies())
+	if answer.Header.Get(headerSession) != w.token(2, 7) {
 		t.Fatalf("the write got %+v", answer)
 	}
 	if need := b.read(w, 7); !need.Linearizable && need.MinVersion < 7 {

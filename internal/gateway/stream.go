@@ -259,7 +259,8 @@ func (c *streamClient) send(p []byte) error {
 	if c.err == nil {
 		c.err = c.flush()
 	}
-	if c.pace.end(); c.err == nil {
+	c.pace.end()
+	if c.err == nil {
 		_ = c.pace.setDeadline(time.Time{})
 	}
 	return c.err

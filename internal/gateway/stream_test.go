@@ -215,7 +215,8 @@ func TestAReadThatAReaderAnswersWithAStreamGoesToThePrimary(t *testing.T) {
 			read("/eventual?2", "a")
 		}
 		read("/eventual?3", "b")
-		if w.do(request("GET", "/eventual", "", "Accept", "text/event-stream")); w.path() != "a" {
+		w.do(request("GET", "/eventual", "", "Accept", "text/event-stream"))
+		if w.path() != "a" {
 			t.Error("a subscription was tried at a reader")
 		}
 	})
@@ -246,7 +247,8 @@ func TestAClientThatPollsAtEverNewPathsIsKeptFromReaders(t *testing.T) {
 				t.Errorf("a read from %s went to %s, want %s", address, got, want)
 			}
 		}
-		if <-time.After(5 * time.Minute); read("192.0.2.66") != "b a" {
+		<-time.After(5 * time.Minute)
+		if read("192.0.2.66") != "b a" {
 			t.Error("the client is never forgiven")
 		}
 	})
@@ -276,7 +278,8 @@ func TestAClientWithAStreamReadsFreshUntilThePrimaryHasNone(t *testing.T) {
 			r.AddCookie(cookie)
 		}
 		resp := w.do(r)
-		if expect(t, resp, 200, ""); fresh != wantFresh {
+		expect(t, resp, 200, "")
+		if fresh != wantFresh {
 			t.Errorf("%s at version %d was linearizable: %v", path, version, fresh)
 		}
 		return func() { jar.SetCookies(shop, resp.Cookies()) }
@@ -331,11 +334,13 @@ func TestAStreamMarksTheSessionOfAServiceWithoutReaders(t *testing.T) {
 		}
 		return answer, nil
 	})
-	if w.do(request("GET", "/session", "")); fresh {
+	w.do(request("GET", "/session", ""))
+	if fresh {
 		t.Fatal("a session read is linearizable without a mark")
 	}
 	token := w.do(request("GET", "/events", "")).Header.Get(headerSession)
-	if w.do(request("GET", "/session", "", headerSession, token)); !fresh {
+	w.do(request("GET", "/session", "", headerSession, token))
+	if !fresh {
 		t.Error("a session read that follows a stream is not linearizable")
 	}
 }

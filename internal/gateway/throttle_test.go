@@ -202,7 +202,8 @@ func TestOneClientsFloodOfASmallAppKeepsNobodyElseOut(t *testing.T) {
 		const sent = 10
 		answered := 0
 		for range sent {
-			if <-time.After(ms / 3); w.do(postFrom("192.0.2.1", "/")).StatusCode == http.StatusOK {
+			<-time.After(ms / 3)
+			if w.do(postFrom("192.0.2.1", "/")).StatusCode == http.StatusOK {
 				answered++
 			}
 		}
@@ -235,7 +236,8 @@ func writeSteadilyBesideAFlood(t *testing.T, mostRefused float64) {
 				}
 			})
 		}
-		if writes.Wait(); float64(refused.Load()) > mostRefused*sent {
+		writes.Wait()
+		if float64(refused.Load()) > mostRefused*sent {
 			t.Errorf("%d of the other client's %d writes were refused", refused.Load(), sent)
 		}
 	})

@@ -85,7 +85,8 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	t.Cleanup(func() {
 		for _, state := range w.services {
 			load := &state.load
-			if load.mu.Lock(); load.all != (amount{}) || len(load.byClient) > 0 {
+			load.mu.Lock()
+			if load.all != (amount{}) || len(load.byClient) > 0 {
 				t.Errorf("%+v was never released, of %d clients", load.all, len(load.byClient))
 			}
 			load.mu.Unlock()

@@ -338,7 +338,8 @@ func (f *foundings) begin(name string) (end func(), busy bool) {
 		defer f.mu.Unlock()
 		close(f.ended[name])
 		delete(f.ended, name)
-		if f.byService[service]--; f.byService[service] == 0 {
+		f.byService[service]--
+		if f.byService[service] == 0 {
 			delete(f.byService, service)
 		}
 	}, false

@@ -33,7 +33,8 @@ func (s *Service) FoundFrom(
 	}
 	var group catalog.Group
 	material, err := supply(ctx, record)
-	if material.First = first; err == nil {
+	material.First = first
+	if err == nil {
 		group, err = s.foundGroup(ctx, record, material, progress)
 	}
 	if err != nil {

@@ -153,7 +153,8 @@ func (s *Service) finishFoundings(briefs []catalog.Brief, before map[id.Service]
 			continue
 		}
 		record, _ := s.Catalog.Service(brief.ID.Name)
-		if now[brief.ID] = true; before[record.ID] && record.State == catalog.Creating {
+		now[brief.ID] = true
+		if before[record.ID] && record.State == catalog.Creating {
 			s.flights.DoChan("finish "+brief.ID.Name, func() (any, error) { return nil, s.awaitFounder(s.ctx, record) })
 		}
 	}

@@ -105,7 +105,8 @@ func (k *Keeper) takeGlance(node id.Node) *glance {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	next := k.unsentGlances[node]
-	if k.unsentGlances[node] = nil; next == nil {
+	k.unsentGlances[node] = nil
+	if next == nil {
 		delete(k.unsentGlances, node)
 	}
 	return next

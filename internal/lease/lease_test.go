@@ -99,7 +99,8 @@ func testSite(t *testing.T, hosts map[id.Node]string, test func(*testing.T, *sit
 func (s *site) read(length time.Duration) float64 {
 	var reads, confirmed float64
 	for began := time.Now(); time.Since(began) < length; <-time.After(10 * time.Millisecond) {
-		if reads++; s.holder.Begin().Confirmed() {
+		reads++
+		if s.holder.Begin().Confirmed() {
 			confirmed++
 		}
 	}
@@ -115,7 +116,8 @@ func TestReadsKeepBothLeasesWithFewQuestionsUntilTheVotersAreLost(t *testing.T) 
 			t.Errorf("%.2f of the reads were confirmed, by %d promises", share, s.promises.Load())
 		}
 		s.silent.Store(id.Node("voter"), true)
-		if s.read(endorse.LeaseDuration); s.read(time.Second) > 0 {
+		s.read(endorse.LeaseDuration)
+		if s.read(time.Second) > 0 {
 			t.Error("a read was confirmed after the last promise had run out")
 		}
 	})
@@ -212,7 +214,8 @@ func TestOnlyANeighbourOnAnotherHostIsOfUse(t *testing.T) {
 		testSite(t, hosts, func(t *testing.T, s *site) {
 			s.read(time.Second)
 			s.silent.Store(lost, true)
-			if s.read(time.Second); s.read(time.Second) < 1 {
+			s.read(time.Second)
+			if s.read(time.Second) < 1 {
 				t.Errorf("without %q, the remaining neighbour was not found", lost)
 			}
 		})

@@ -28,7 +28,8 @@ func (k *Keeper) neighbour() id.Node {
 		n.searchAt = now + searchEvery
 		nodes := k.cfg.Neighbours()
 		for range nodes {
-			if n.turn = (n.turn + 1) % len(nodes); k.cfg.Network.Answers(nodes[n.turn]) {
+			n.turn = (n.turn + 1) % len(nodes)
+			if k.cfg.Network.Answers(nodes[n.turn]) {
 				n.chosen = nodes[n.turn]
 				break
 			}

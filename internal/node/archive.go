@@ -53,7 +53,8 @@ func (n *node) watchForStore(ctx context.Context, stores *archive.Stores) {
 	for {
 		changed := n.catalog.Changed()
 		stores.IsExpected.Store(slices.ContainsFunc(n.catalog.Nodes(), hasArchive))
-		if notify.Await(ctx, changed); !notify.Sleep(ctx, time.Second) {
+		notify.Await(ctx, changed)
+		if !notify.Sleep(ctx, time.Second) {
 			return
 		}
 	}

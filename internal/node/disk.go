@@ -59,7 +59,8 @@ func (n *node) watchDisk(ctx context.Context) {
 	watchdog.Run(ctx, watchdog.Config{
 		FS: disk.OS{}, Path: n.disk.early.Path, Calls: &n.disk.calls, Timeout: n.DiskTimeout, Logger: n.Logger,
 		OnSlow: func(slow bool) {
-			if n.host.DiskIsSlow.Store(slow); slow {
+			n.host.DiskIsSlow.Store(slow)
+			if slow {
 				n.events.Record("", "disk-slow", "the disk takes seconds for each write, so the node's members are replaced where that is possible")
 			} else {
 				n.events.Record("", "disk-recovered", "the disk is no longer slow, so the node takes members again")
@@ -74,15 +75,19 @@ func (n *node) heedDisk(hung bool, why error) {
 	n.disk.mu.Lock()
 	defer n.disk.mu.Unlock()
 	if hung {
-		if n.disk.verdicts++; n.disk.verdicts == 1 {
+		n.disk.verdicts++
+		if n.disk.verdicts == 1 {
 			n.gateway.SetDiskHung(true)
 			n.peers.Withdraw(why)
 			n.events.Record("", "disk-hung", fmt.Sprintf("the node counts as down, because %v", why))
 		}
-	} else if n.disk.verdicts--; n.disk.verdicts == 0 {
-		n.gateway.SetDiskHung(false)
-		n.peers.Return()
-		n.events.Record("", "disk-recovered", "the disk works again, so the node returns to the cluster")
+	} else {
+		n.disk.verdicts--
+		if n.disk.verdicts == 0 {
+			n.gateway.SetDiskHung(false)
+			n.peers.Return()
+			n.events.Record("", "disk-recovered", "the disk works again, so the node returns to the cluster")
+		}
 	}
 }
 

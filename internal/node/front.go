@@ -82,22 +82,26 @@ func (n *node) claimFront() error {
 	f := &n.front
 	f.limits = port.Limits{Connections: clients, MemoryBytes: container.MachineBytes() / 4, Proxies: n.TrustedProxies}
 	if n.HTTPS.Listen != "" {
-		if f.secure, err = n.listen("the gateway for HTTPS", n.HTTPS.Listen); err != nil {
+		f.secure, err = n.listen("the gateway for HTTPS", n.HTTPS.Listen)
+		if err != nil {
 			return err
 		}
 		f.limits.Connections /= 2
 		f.limits.MemoryBytes /= 2
 	}
-	if f.plain, err = n.listen("the gateway", n.Gateway); err != nil {
+	f.plain, err = n.listen("the gateway", n.Gateway)
+	if err != nil {
 		return err
 	}
 	if n.DNS.Listen == "" {
 		return nil
 	}
-	if f.dnsTCP, err = n.listen("the name server", n.DNS.Listen); err != nil {
+	f.dnsTCP, err = n.listen("the name server", n.DNS.Listen)
+	if err != nil {
 		return err
 	}
-	if f.dnsUDP, err = net.ListenPacket("udp", f.dnsTCP.Addr().String()); err != nil {
+	f.dnsUDP, err = net.ListenPacket("udp", f.dnsTCP.Addr().String())
+	if err != nil {
 		return fmt.Errorf("open the name server: %w", err)
 	}
 	n.closers = append(n.closers, f.dnsUDP.Close)

@@ -20,7 +20,8 @@ func TestNoMemoCountsOnAMachineWhoseMemoryCanGoBackUnannounced(t *testing.T) {
 	path := n.memoFile().Path
 	testkit.Check(t, os.WriteFile(path, []byte("a memo"), 0o600))
 
-	if n.TrustMemory = false; n.memoFile() != nil || disk.Exists(path) {
+	n.TrustMemory = false
+	if n.memoFile() != nil || disk.Exists(path) {
 		t.Error("the memos still count, or are kept for a later process")
 	}
 }

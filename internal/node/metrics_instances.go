@@ -14,7 +14,8 @@ type instanceTotals struct {
 }
 
 func (t *instanceTotals) add(member status.MemberStats) {
-	if t.byRole[member.Role]++; member.Role == status.RolePrimary {
+	t.byRole[member.Role]++
+	if member.Role == status.RolePrimary {
 		t.led.Note(member)
 	}
 	t.diskBytes += float64(member.DiskBytes)

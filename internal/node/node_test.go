@@ -113,7 +113,8 @@ func TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp(t *testing.T) {
 	// It reads everything at first, and then goes on from where it was, with news or without.
 	for _, missed := range []string{"shop", "blog", ""} {
 		if missed != "" {
-			if deployAt(t, b, missed); denies(a, missed) {
+			deployAt(t, b, missed)
+			if denies(a, missed) {
 				t.Errorf("a node that has lost the catalog denies %s", missed)
 			}
 		}
@@ -129,7 +130,8 @@ func TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp(t *testing.T) {
 	cluster.Stop(0)
 	a = catalog.Open(config)
 	testkit.Run(t, a.Run)
-	if testkit.Await(t, "it makes do with its cache", a.Loaded); denies(a, "wiki") {
+	testkit.Await(t, "it makes do with its cache", a.Loaded)
+	if denies(a, "wiki") {
 		t.Error("a node that has only its cache denies a service")
 	}
 }
@@ -144,7 +146,8 @@ func TestANodeDeniesNothingUntilARebuiltCatalogHasHeardFromAllNodes(t *testing.T
 	cluster.Rebuild()
 	a := catalog.Open(cluster.Config(catalog.Node{Name: "a", Site: "london"}))
 	testkit.Run(t, a.Run)
-	if testkit.Await(t, "the empty catalog answers", a.Connected); denies(a, "shop") {
+	testkit.Await(t, "the empty catalog answers", a.Connected)
+	if denies(a, "shop") {
 		t.Error("a node with a new disk denies a service whose node is down")
 	}
 	testkit.Run(t, b.Run)

@@ -33,7 +33,8 @@ func (p *Pool) Go(f func()) {
 
 func (p *Pool) work(f func()) {
 	for next := make(chan func(), 1); f != nil; f = <-next {
-		if f(); !p.put(next) {
+		f()
+		if !p.put(next) {
 			return
 		}
 	}
@@ -54,7 +55,8 @@ func (p *Pool) put(next chan func()) (kept bool) {
 	if len(p.idle) == maxIdle {
 		return false
 	}
-	if p.idle = append(p.idle, next); !p.sweeping {
+	p.idle = append(p.idle, next)
+	if !p.sweeping {
 		p.sweeping = true
 		time.AfterFunc(idlePatience, p.sweep)
 	}
@@ -68,7 +70,8 @@ func (p *Pool) sweep() {
 		close(next)
 	}
 	p.idle = slices.Delete(p.idle, 0, p.unused)
-	if p.unused, p.sweeping = len(p.idle), len(p.idle) > 0; p.sweeping {
+	p.unused, p.sweeping = len(p.idle), len(p.idle) > 0
+	if p.sweeping {
 		time.AfterFunc(idlePatience, p.sweep)
 	}
 }

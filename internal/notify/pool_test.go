@@ -19,11 +19,13 @@ func TestPoolRunsAllAtOnceKeepsAFewAndThenNone(t *testing.T) {
 			for range 2 * maxIdle {
 				p.Go(func() { begun.Add(1); <-finish })
 			}
-			if synctest.Wait(); begun.Load() != 2*maxIdle || len(p.idle) != 0 {
+			synctest.Wait()
+			if begun.Load() != 2*maxIdle || len(p.idle) != 0 {
 				t.Fatalf("%d have begun, and %d goroutines are idle", begun.Load(), len(p.idle))
 			}
 			close(finish)
-			if synctest.Wait(); len(p.idle) != maxIdle {
+			synctest.Wait()
+			if len(p.idle) != maxIdle {
 				t.Fatalf("%d goroutines were kept", len(p.idle))
 			}
 		}

@@ -33,7 +33,8 @@ func NewQueue[T any](capacity int) *Queue[T] {
 func (q *Queue[T]) Put(item T, size int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.room = max(q.room-size, -1); q.room < 0 {
+	q.room = max(q.room-size, -1)
+	if q.room < 0 {
 		q.items = nil
 	} else {
 		q.items = append(q.items, sized[T]{item, size})

@@ -53,7 +53,8 @@ func (w *Worker) run() {
 	linger := time.AfterFunc(workerLinger, func() { w.expired.Store(true); Wake(w.wake) })
 	defer linger.Stop()
 	for worked := false; ; {
-		if <-w.wake; w.stopped.Load() {
+		<-w.wake
+		if w.stopped.Load() {
 			return
 		}
 		if w.raised.Swap(false) {

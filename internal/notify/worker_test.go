@@ -18,7 +18,8 @@ func TestAWorkerMissesNoRaiseAndLeavesNothingWhenIdle(t *testing.T) {
 		for i := range 1000 {
 			wanted.Add(1)
 			w.Raise()
-			if synctest.Wait(); done.Load() != wanted.Load() {
+			synctest.Wait()
+			if done.Load() != wanted.Load() {
 				t.Fatalf("raise %d was missed", wanted.Load())
 			}
 			time.Sleep(time.Duration(i%4) * workerLinger)
@@ -39,7 +40,8 @@ func TestStopWaitsForTheLastCall(t *testing.T) {
 		if ended := calls.Load(); ended != 1 {
 			t.Errorf("%d calls had ended when Stop returned", ended)
 		}
-		if time.Sleep(time.Hour); calls.Load() != 1 {
+		time.Sleep(time.Hour)
+		if calls.Load() != 1 {
 			t.Error("a call began after Stop")
 		}
 	})

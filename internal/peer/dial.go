@@ -159,7 +159,8 @@ func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bo
 		if theirs, err = versionsAt(d.gate).hear(counted); err != nil {
 			return err
 		}
-		if silence.Stop(); !r.takeTurn() && !eager {
+		silence.Stop()
+		if !r.takeTurn() && !eager {
 			return errNotNeeded
 		}
 		return nil

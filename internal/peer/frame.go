@@ -186,7 +186,8 @@ func (w *frameWriter) write(batch []byte) (next []byte) {
 	if cap(batch) <= maxPendingBytes {
 		w.spare = batch
 	}
-	if w.writing = len(w.pending) > 0; !w.writing {
+	w.writing = len(w.pending) > 0
+	if !w.writing {
 		return nil
 	}
 	return w.take()

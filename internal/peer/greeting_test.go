@@ -26,7 +26,8 @@ func TestANewVersionEndsTheSessionsOfOlderProgramsOnly(t *testing.T) {
 	testkit.Check(t, a.Await(t.Context(), "old"), a.Await(t.Context(), "new"))
 	old, upgraded := a.remote("old").session.Load(), a.remote("new").session.Load()
 	a.remote("old").dialer.heard.Store(int64(version.Oldest))
-	if a.RaiseVersion(version.Newest); old.ctx.Err() == nil || upgraded.ctx.Err() != nil {
+	a.RaiseVersion(version.Newest)
+	if old.ctx.Err() == nil || upgraded.ctx.Err() != nil {
 		t.Errorf("the old program's session has ended with %v, and the new one's with %v", old.ctx.Err(), upgraded.ctx.Err())
 	}
 }

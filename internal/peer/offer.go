@@ -48,7 +48,8 @@ func (i *Invitation) Withdraw() {
 	all := &i.mesh.invitations
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if delete(all.open, i.Number); len(i.offered) > 0 {
+	delete(all.open, i.Number)
+	if len(i.offered) > 0 {
 		(<-i.offered).end()
 	}
 }

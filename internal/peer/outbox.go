@@ -69,7 +69,8 @@ func (o *outbox) charge(tenant id.Tenant, bytes int) {
 	if tenant == "" {
 		return
 	}
-	if o.tenantBytes[tenant] += bytes; o.tenantBytes[tenant] == 0 {
+	o.tenantBytes[tenant] += bytes
+	if o.tenantBytes[tenant] == 0 {
 		delete(o.tenantBytes, tenant)
 	}
 }

@@ -99,7 +99,8 @@ func (p *heartbeats) rest(interval time.Duration) (beatsLeft int64, err error) {
 	// An alarm ends all rests at once, and the next heartbeats must not come in a burst.
 	for pause := rand.N(r.mesh.restTime() + 1); ; pause = r.mesh.restTime() {
 		rtt := time.Duration(r.rtt.Load())
-		if timer.Reset(max(pause, interval)); !p.await(timer, r.interest.hurry) {
+		timer.Reset(max(pause, interval))
+		if !p.await(timer, r.interest.hurry) {
 			return beatsUntilDown + int64(rtt/interval), context.Cause(p.session.ctx)
 		}
 		sent, err := p.ping()

@@ -140,7 +140,8 @@ func (s *session) detachIfUnused(l *lane, d *dialing) bool {
 		return true
 	}
 	unused := !l.chosen && d.caller.idle()
-	if l.chosen = false; unused {
+	l.chosen = false
+	if unused {
 		l.dialing = nil
 	}
 	return unused

@@ -154,7 +154,8 @@ func TestSpareConnectionsCloseOnceTheirCallsHaveEnded(t *testing.T) {
 			})
 		}
 		long.Wait()
-		if <-time.After(time.Minute); during <= before+3 || connections() != before {
+		<-time.After(time.Minute)
+		if during <= before+3 || connections() != before {
 			t.Errorf("there were %d connections, then %d, then %d", before, during, connections())
 		}
 	})

@@ -123,10 +123,12 @@ func TestAPeerThatAlwaysGreetsLateIsReached(t *testing.T) {
 		network.starved.Store(true)
 		a.SetPeers(nil)
 		a.SetPeers(map[id.Node]string{"b": "b"})
-		if time.Sleep(handshakeTimeout + time.Second); a.Stats()[0].Problem == "" {
+		time.Sleep(handshakeTimeout + time.Second)
+		if a.Stats()[0].Problem == "" {
 			t.Error("nothing says why the peer is down")
 		}
-		if time.Sleep(busyTimeout); !a.Alive("b") {
+		time.Sleep(busyTimeout)
+		if !a.Alive("b") {
 			t.Errorf("the peer is %+v", a.Stats()[0])
 		}
 	})

@@ -154,13 +154,15 @@ func (p *pipe) Read(b []byte) (n int, err error) {
 		if p.err != nil {
 			return 0, p.err
 		}
-		if p.err = p.frames.RecvMsg(&p.unread); p.err == nil && p.from != nil {
+		p.err = p.frames.RecvMsg(&p.unread)
+		if p.err == nil && p.from != nil {
 			p.from.streamed.Store(true)
 		}
 	}
 	for len(p.unread) > 0 && n < len(b) {
 		copied, rest := mem.ReadUnsafe(b[n:], p.unread[0]) // frees a buffer that it empties
-		if n, p.unread[0] = n+copied, rest; rest == nil || rest.Len() == 0 {
+		n, p.unread[0] = n+copied, rest
+		if rest == nil || rest.Len() == 0 {
 			p.unread = p.unread[1:]
 		}
 	}

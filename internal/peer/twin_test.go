@@ -82,7 +82,8 @@ func TestAThirdNodeEndsTheTwinThatTheAddressDoesNotLeadTo(t *testing.T) {
 			signer := authority(t)
 			reached, other := peertest.Listen(t, signer, "a"), peertest.Listen(t, signer, "a")
 			c := newObserver(t, signer, "c", reached)
-			if c.hear(t, reached, other); moved {
+			c.hear(t, reached, other)
+			if moved {
 				reached, other = other, reached
 				c.target.Store(reached)
 			}

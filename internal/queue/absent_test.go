@@ -11,7 +11,8 @@ func TestAClearingReachesAHolderThatWasAway(t *testing.T) {
 	for _, knowsOfTheEnd := range []bool{true, false} {
 		inCluster(t, "ab", nil, func(c *cluster) {
 			c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
-			if c.expect(202, "a", "one", "x"); knowsOfTheEnd {
+			c.expect(202, "a", "one", "x")
+			if knowsOfTheEnd {
 				c.heal()
 			}
 			c.crash("b")
@@ -66,7 +67,8 @@ func TestAClearingThatAllHaveHeardOfLeavesTheLog(t *testing.T) {
 		c.heal()
 		q := c.machines["a"].queue
 		q.Clear(c.t.Context(), "shop", []ID{c.ended("a")[0].ID})
-		if c.settle(); q.cleared.log.Last() == 0 || q.cleared.log.Bytes(0) > 0 {
+		c.settle()
+		if q.cleared.log.Last() == 0 || q.cleared.log.Bytes(0) > 0 {
 			c.t.Errorf("the log has the records from %d to %d", q.cleared.log.First(), q.cleared.log.Last())
 		}
 	})

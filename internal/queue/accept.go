@@ -45,7 +45,8 @@ func (q *Queue) Accept(svc Service, req *exchange.Request, stamp exchange.Stamp)
 		others := slices.DeleteFunc(slices.Clone(lacking), func(node id.Node) bool { return node == q.self })
 		patient := len(all.unsure) > 0 || len(v.choose(all.holding, slices.Concat(all.refused, others))) < v.copies
 		result := q.offer(q.ctx, v.firstToAsk(lacking), message{service: svc.ID, record: r, fresh: true, patient: patient})
-		if all.add(result); len(result.holding) == len(lacking) {
+		all.add(result)
+		if len(result.holding) == len(lacking) {
 			changed := !slices.Equal(firstChoice, r.holders)
 			q.release(svc.ID, r.id, union(r.holders, slices.Concat(all.holding, all.unsure)), changed)
 			return r.id, nil

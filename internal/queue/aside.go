@@ -32,7 +32,8 @@ func (q *Queue) dropDoubtful(logs *wal.WAL) error {
 				b.drop(e)
 			}
 		}
-		if b.close(); b.unread != nil {
+		b.close()
+		if b.unread != nil {
 			return b.unread
 		}
 	}
@@ -52,7 +53,8 @@ func (q *Queue) readSetAside() {
 	if len(dirs) == 0 {
 		q.asideTicks, q.asideDue = 0, 0
 	}
-	if q.asideTicks++; q.asideTicks < q.asideDue {
+	q.asideTicks++
+	if q.asideTicks < q.asideDue {
 		return
 	}
 	q.asideDue = q.asideTicks + min(q.asideTicks/20, maxAsideGap)
@@ -133,7 +135,8 @@ func (q *Queue) takeBackBacklog(old *wal.WAL, service id.Service) error {
 		if len(r.holders) > 1 && (old.UnreadPages() > 0 || stored.Index < log.First()) {
 			return nil
 		}
-		if r.state = state; r.boot != q.cfg.Boot || r.since > q.cfg.Clock() {
+		r.state = state
+		if r.boot != q.cfg.Boot || r.since > q.cfg.Clock() {
 			r.since = 0
 		}
 		return b.hold(r, false, svc, 0)

@@ -165,7 +165,8 @@ func (b *backlog) hold(r record, fresh bool, svc Service, copiedTo uint64) error
 	if b.closed || b.wal.Err() != nil {
 		return errNoLog
 	}
-	if b.noteTenant(svc); fresh {
+	b.noteTenant(svc)
+	if fresh {
 		b.q.cleared.forgive(b.service.Name, r.id)
 	}
 	if e := b.entries[r.id]; e != nil {
@@ -195,7 +196,8 @@ func (b *backlog) hold(r record, fresh bool, svc Service, copiedTo uint64) error
 	b.pooledBytes += bytes
 	e := b.remember(r, index)
 	e.private, e.copiedTo = fresh, copiedTo
-	if b.schedule.add(e); len(b.entries) == 1 {
+	b.schedule.add(e)
+	if len(b.entries) == 1 {
 		notify.Wake(b.q.wake)
 	}
 	return nil
@@ -347,7 +349,8 @@ func (b *backlog) forget(e *entry) {
 	delete(b.entries, e.id)
 	e.gone, *b.slot(e.index) = true, nil
 	b.bytes -= e.bytes
-	if b.clientBytes[e.client] -= e.bytes; b.clientBytes[e.client] == 0 {
+	b.clientBytes[e.client] -= e.bytes
+	if b.clientBytes[e.client] == 0 {
 		delete(b.clientBytes, e.client)
 	}
 	if excess := b.pooledBytes - b.bytes; excess > 0 {
@@ -380,7 +383,8 @@ func (b *backlog) update(e *entry, next status, content []byte) error {
 		return err
 	}
 	*b.slot(e.index), *b.slot(index) = nil, e
-	if e.status, e.index = next, index; e.needsPrimary() {
+	e.status, e.index = next, index
+	if e.needsPrimary() {
 		b.schedule.add(e)
 	}
 	return nil

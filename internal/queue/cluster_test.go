@@ -218,7 +218,8 @@ func (m *machine) Call(ctx context.Context, to id.Node, method string, req []byt
 		call = func() ([]byte, error) { return intercept(to, method, plain) }
 	}
 	reply, err := call()
-	if time.Sleep(m.RTT(to) / 2); !m.Answers(to) {
+	time.Sleep(m.RTT(to) / 2)
+	if !m.Answers(to) {
 		return nil, errors.New("the node went down")
 	} else if rate > 0 && ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -230,12 +231,14 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 	c := m.c
 	defer time.Sleep(20 * time.Millisecond)
 	var before func(id.Node)
-	if c.change(func() { before = c.beforeDelivery }); before != nil {
+	c.change(func() { before = c.beforeDelivery })
+	if before != nil {
 		before(m.name)
 	}
 	givenUp := exchange.GivenUp.In(req.Header)
 	var undoes func(string) bool
-	if c.change(func() { undoes = c.undoes }); undoes != nil && !givenUp && undoes(req.Key) {
+	c.change(func() { undoes = c.undoes })
+	if undoes != nil && !givenUp && undoes(req.Key) {
 		return 0, &exchange.Refused{Code: exchange.Undone}
 	}
 	c.mu.Lock()
@@ -358,7 +361,8 @@ func (c *cluster) expectHolders(want string) {
 			holders = append(holders, name[0])
 		}
 	}
-	if slices.Sort(holders); string(holders) != want {
+	slices.Sort(holders)
+	if string(holders) != want {
 		c.t.Fatalf("the holders are %q, want %q", holders, want)
 	}
 }

@@ -62,7 +62,8 @@ func TestWritesThatOutliveTheirServiceAreKeptOnlyForItsTenant(t *testing.T) {
 			c.destroy("a")
 			c.settle()
 			c.expectRuns("one", 0)
-			if c.expectHolders(holders); holders != "" {
+			c.expectHolders(holders)
+			if holders != "" {
 				c.expectEnded("c", Orphaned, "x")
 			}
 		})
@@ -128,7 +129,8 @@ func TestOnlyTheWriteThatEndsThePrimaryIsGivenUp(t *testing.T) {
 		c.change(func() {
 			c.undoes = func(key string) bool {
 				before := endings.Load()
-				if time.Sleep(5 * time.Millisecond); key == "100" {
+				time.Sleep(5 * time.Millisecond)
+				if key == "100" {
 					endings.Add(1)
 				}
 				time.Sleep(5 * time.Millisecond)
@@ -294,7 +296,8 @@ func TestAClearedWriteDoesNotReturnOverAVeryNarrowLink(t *testing.T) {
 		c.destroy("b") // so that c is sent the write, which takes 67 s
 		time.Sleep(10 * time.Second)
 		c.machines["a"].queue.Clear(c.t.Context(), "shop", []ID{ended})
-		if time.Sleep(2 * time.Minute); len(c.ended("a")) > 0 {
+		time.Sleep(2 * time.Minute)
+		if len(c.ended("a")) > 0 {
 			c.t.Error("the write that was cleared is listed")
 		}
 		time.Sleep(2 * time.Minute) // for any copy that is still on its way

@@ -48,7 +48,8 @@ func TestAListingNamesTheNodesThatOnlyOthersKnowOf(t *testing.T) {
 		c.expectHolders("cd")
 		c.change(func() { a.unknown = holders })
 		listing := testkit.Must(a.queue.List(c.t.Context(), "shop", ID{}))
-		if slices.Sort(listing.Unreachable); !slices.Equal(listing.Unreachable, holders) {
+		slices.Sort(listing.Unreachable)
+		if !slices.Equal(listing.Unreachable, holders) {
 			c.t.Errorf("%d writes are listed, and %v may hold more", len(listing.Waiting), listing.Unreachable)
 		}
 	})

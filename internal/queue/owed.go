@@ -34,7 +34,8 @@ func (c *clearings) keepIn(logs *wal.WAL, cfg *Config) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	isFirst := c.log == nil
-	if c.log, c.cfg = logs.Log(owedLog), cfg; isFirst {
+	c.log, c.cfg = logs.Log(owedLog), cfg
+	if isFirst {
 		c.owed = c.read()
 	}
 	_ = c.log.Compact(c.log.Last()) // As with every change here, a log that fails is opened again.
@@ -59,7 +60,8 @@ func (c *clearings) read() map[clearing]*owedClearing {
 			s.at = now
 		}
 		cleared := clearing{s.service.Name, s.request}
-		if delete(all, cleared); len(s.holders) > 0 {
+		delete(all, cleared)
+		if len(s.holders) > 0 {
 			all[cleared] = &s.owedClearing
 		}
 	}

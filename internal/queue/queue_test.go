@@ -25,7 +25,8 @@ func TestAWriteTakesOneRoundTripAndOneDelivery(t *testing.T) {
 	inCluster(t, "abcd", nil, func(c *cluster) {
 		c.heal()
 		began := time.Now()
-		if c.expect(202, "a", "one", "x"); time.Since(began) != c.machines["a"].RTT("b") {
+		c.expect(202, "a", "one", "x")
+		if time.Since(began) != c.machines["a"].RTT("b") {
 			c.t.Errorf("it took %v", time.Since(began))
 		}
 		c.settle()
@@ -125,7 +126,8 @@ func TestADrainedHolderKeepsNoWriteThoughItsDiskFailsOnce(t *testing.T) {
 				left := failing
 				c.machines["a"].disk.SetFault(func(op crashdisk.Op, path string) error {
 					if op != crashdisk.Read && strings.HasSuffix(path, ".wal") {
-						if left--; left == -1 {
+						left--
+						if left == -1 {
 							return syscall.EIO
 						}
 					}
@@ -564,10 +566,12 @@ func TestAnotherHolderLeavesDeliveryToAFirstThatIsAtWork(t *testing.T) {
 	s, now := newSchedule("b"), time.Minute
 	missed := &entry{status: status{state: Waiting, holders: []id.Node{"a", "b"}}}
 	s.add(missed)
-	if s.heard("a", &entry{status: status{since: time.Second}}, now); s.next(now) != nil {
+	s.heard("a", &entry{status: status{since: time.Second}}, now)
+	if s.next(now) != nil {
 		t.Error("it delivered beside the first holder")
 	}
-	if s.heard("a", &entry{status: status{since: now}}, now); s.next(now) != missed {
+	s.heard("a", &entry{status: status{since: now}}, now)
+	if s.next(now) != missed {
 		t.Error("it left a request that the first holder has long passed")
 	}
 }

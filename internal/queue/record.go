@@ -114,7 +114,8 @@ func (o origin) mayBeNewAfter(ended origin) bool { return o.stamp.Age-ended.stam
 
 func (o *origin) codeFixed(c wire.Codec) {
 	date, _ := o.stamp.Split()
-	if wire.Signed(c, &date); c.R != nil {
+	wire.Signed(c, &date)
+	if c.R != nil {
 		o.stamp = exchange.JoinStamp(date, 0)
 	}
 	// Disk format 2 has a reading of a node's clock here. These values are of a clock that no node has.
@@ -128,7 +129,8 @@ func (o *origin) codeFixed(c wire.Codec) {
 // codeTagged ends a record or a message.
 func (o *origin) codeTagged(c wire.Codec) {
 	_, longName := o.stamp.Split()
-	if wire.TaggedNumber(c, 1, &longName); c.R != nil {
+	wire.TaggedNumber(c, 1, &longName)
+	if c.R != nil {
 		o.stamp = exchange.JoinStamp(o.stamp.Age, longName)
 	}
 	c.EndTagged()

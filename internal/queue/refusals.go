@@ -26,7 +26,8 @@ func (r *refusals) add(e *entry, began, now time.Duration) {
 		r.clients = map[string]bool{}
 	}
 	r.clients[e.client], e.scheduled, e.wasRefused = true, true, true
-	if r.again.entries = append(r.again.entries, e); began >= r.resumeAt {
+	r.again.entries = append(r.again.entries, e)
+	if began >= r.resumeAt {
 		r.resumeAt = now + r.backoff.Next(minPause, maxPause)
 	}
 }

@@ -29,7 +29,8 @@ func TestWritesThatThePrimaryHasNoRoomForHoldUpNoOthers(t *testing.T) {
 		c.change(func() { refusals = 0 })
 		c.settle()
 		c.change(func() {
-			if c.lacksRoomFor = nil; refusals == 0 || refusals > 100 {
+			c.lacksRoomFor = nil
+			if refusals == 0 || refusals > 100 {
 				c.t.Errorf("the refused writes were tried %d more times", refusals)
 			}
 		})

@@ -72,7 +72,8 @@ func (b *backlog) revive(requests []ID, renewed origin) (revived []ID) {
 		}
 		next := e.status
 		next.state, next.origin, next.since = Waiting, renewed, b.q.cfg.Clock()
-		if e.released, e.copiedTo = true, 0; b.update(e, next, nil) == nil {
+		e.released, e.copiedTo = true, 0
+		if b.update(e, next, nil) == nil {
 			revived = append(revived, request)
 		}
 	}

@@ -76,7 +76,8 @@ func (s *schedule) add(e *entry) {
 // heard notes that another holder has delivered a request.
 func (s *schedule) heard(from id.Node, e *entry, now time.Duration) {
 	if l := s.lines[from]; l != nil {
-		if l.heardAt = now; e != nil {
+		l.heardAt = now
+		if e != nil {
 			l.reached = max(l.reached, e.since)
 		}
 	}
@@ -135,7 +136,8 @@ func (l *line) due(own bool, now time.Duration) bool {
 // finished takes in the end of a delivery. A request that is not done with goes to the back, where it holds up no others.
 func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed bool) {
 	used := float64(s.sending) >= s.window/2
-	if s.endSending(e); e.needsPrimary() {
+	s.endSending(e)
+	if e.needsPrimary() {
 		s.add(e)
 	} else {
 		s.refusals.done(e)

@@ -211,7 +211,8 @@ func (q *Queue) beginAsking(k *stampKeeper) {
 			k.held = got
 		}
 		pause := max(svc.Spec.QueueLifetime()/renewalsPerLifetime, minRenewal)
-		if k.asking, k.askedAt = nil, q.cfg.Clock(); fromLedger && got.isFresh(svc, k.askedAt) {
+		k.asking, k.askedAt = nil, q.cfg.Clock()
+		if fromLedger && got.isFresh(svc, k.askedAt) {
 			k.backoff.Reset()
 		} else {
 			pause = min(pause, k.backoff.Next(minAskPause, maxAskPause))

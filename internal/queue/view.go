@@ -153,7 +153,8 @@ func (h *nodeHistory) assess(service string, c *candidate, now time.Duration) (l
 	defer h.mu.Unlock()
 	c.boot += h.lastLoss[c.name]
 	key := avoidance{service, c.name}
-	if c.avoided = now < h.avoidUntil[key]; !c.avoided {
+	c.avoided = now < h.avoidUntil[key]
+	if !c.avoided {
 		delete(h.avoidUntil, key)
 	}
 	since, silent := h.silentSince[c.name]

@@ -71,7 +71,8 @@ func (c *Confirmer) ask(node id.Node, service id.Service, delay time.Duration, r
 	if q == nil {
 		q = &voterQuestion{due: due, waiting: map[id.Service][]chan<- endorse.Endorsement{}}
 		send := func() { c.Workers.Go(func() { c.send(node, l, q) }) }
-		if l.unsent = q; delay > 0 {
+		l.unsent = q
+		if delay > 0 {
 			q.timer = time.AfterFunc(delay, send)
 		} else {
 			send()
@@ -80,7 +81,8 @@ func (c *Confirmer) ask(node id.Node, service id.Service, delay time.Duration, r
 		q.due = due
 		q.timer.Reset(delay)
 	}
-	if q.waiting[service] = append(q.waiting[service], reply); len(q.waiting) == maxServices {
+	q.waiting[service] = append(q.waiting[service], reply)
+	if len(q.waiting) == maxServices {
 		l.unsent = nil // It leaves when it is due, and later reads begin another.
 	}
 }
@@ -92,7 +94,8 @@ func (c *Confirmer) depart(l *line, q *voterQuestion) bool {
 	if q.sent {
 		return false // Its timer was reset as it fired.
 	}
-	if q.sent, l.lastSent = true, time.Now(); l.unsent == q {
+	q.sent, l.lastSent = true, time.Now()
+	if l.unsent == q {
 		l.unsent = nil
 	}
 	return true

@@ -152,7 +152,8 @@ func (v *Voters) choose(p *plan, candidates []candidate, needed, spares int) boo
 		return false
 	}
 	for i, next := range candidates[:min(needed+spares, len(candidates))] {
-		if next.spare = i >= needed; !next.spare {
+		next.spare = i >= needed
+		if !next.spare {
 			p.trip = max(p.trip, next.trip)
 		}
 		if at := slices.IndexFunc(p.asked, func(c candidate) bool { return c.node == next.node }); at >= 0 {

@@ -106,7 +106,8 @@ func (n node) ClaimedIndex(context.Context, id.Service) (Index, *endorse.Claim, 
 // read returns how long a read at the primary takes to be confirmed, or -1.
 func (w *world) read(voters *Voters) time.Duration {
 	began, poll := time.Now(), voters.Poll(w.group)
-	if time.Sleep(w.rtt["p"]); !poll.Confirms(context.Background(), w.claim) {
+	time.Sleep(w.rtt["p"])
+	if !poll.Confirms(context.Background(), w.claim) {
 		return -1
 	}
 	return time.Since(began)
@@ -167,10 +168,12 @@ func TestThePrimaryConfirmsWhereThatIsBetter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withWorld(t, func(t *testing.T, w *world) {
 				c.cause(w)
-				if w.read(w.voters); w.voters.Poll(w.group) != nil {
+				w.read(w.voters)
+				if w.voters.Poll(w.group) != nil {
 					t.Error("the gateway asks the voters")
 				}
-				if time.Sleep(c.lasts + ms); c.lasts > 0 && w.voters.Poll(w.group) == nil {
+				time.Sleep(c.lasts + ms)
+				if c.lasts > 0 && w.voters.Poll(w.group) == nil {
 					t.Error("the gateway does not try again")
 				}
 			})
@@ -182,7 +185,8 @@ func TestNoReadUsesAnEndorsementFromBeforeItArrived(t *testing.T) {
 	withWorld(t, func(t *testing.T, w *world) {
 		var reads sync.WaitGroup
 		for i := range 2000 {
-			if time.Sleep(ms / 10); i == 1000 {
+			time.Sleep(ms / 10)
+			if i == 1000 {
 				w.change(func() { w.terms["near"], w.terms["far"] = 2, 2 })
 			}
 			reads.Go(func() {

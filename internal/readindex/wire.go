@@ -50,7 +50,8 @@ func Register(mesh Handler, members Members) {
 			return nil, err
 		}
 		var reply claimedIndex
-		if reply.index, reply.claim, err = members.ClaimedIndex(ctx, service); err != nil {
+		reply.index, reply.claim, err = members.ClaimedIndex(ctx, service)
+		if err != nil {
 			return nil, err
 		}
 		return wire.Encode(reply.code), nil
@@ -81,7 +82,8 @@ func (x *claimedIndex) code(c wire.Codec) {
 	wire.Number(c, &x.index.Version)
 	wire.List(c, &x.index.Copies, func(node *id.Node) { wire.Text(c, node) })
 	confirmed := x.claim == nil
-	if c.Flags(&confirmed); confirmed {
+	c.Flags(&confirmed)
+	if confirmed {
 		return
 	}
 	if c.R != nil {

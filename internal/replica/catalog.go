@@ -82,7 +82,8 @@ func (h *Host) followNodes(ctx context.Context) {
 		known = map[id.Node]catalog.Node{}
 		var news []id.Node
 		for _, n := range h.Catalog.Nodes() {
-			if known[n.Name] = n; gone[n.Name] != n {
+			known[n.Name] = n
+			if gone[n.Name] != n {
 				news = append(news, n.Name)
 			}
 			delete(gone, n.Name)

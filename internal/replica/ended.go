@@ -74,7 +74,8 @@ func (h *Host) stopEnded(ctx context.Context, name string) (err error) {
 		}
 	}
 	for _, m := range ended {
-		if notify.Await(ctx, m.Done()); !notify.Closed(m.Done()) {
+		notify.Await(ctx, m.Done())
+		if !notify.Closed(m.Done()) {
 			err = errors.Join(err, fmt.Errorf("%s has not stopped yet", m.ID))
 		}
 	}

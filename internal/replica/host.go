@@ -398,7 +398,8 @@ func (h *Host) stop(ctx context.Context, service id.Service) error {
 	m.Stop(false)
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if notify.Await(ctx, m.Done()); !notify.Closed(m.Done()) {
+	notify.Await(ctx, m.Done())
+	if !notify.Closed(m.Done()) {
 		return fmt.Errorf("the member of %s at %s has not stopped yet", service, h.Self)
 	}
 	return nil

@@ -62,7 +62,8 @@ func (h *Host) tend(m *member.Member) {
 		record := h.untilRecord(pause, m.ID.Name, func(now catalog.Service) bool {
 			return !now.Awaits(m.ID) || now.Successor.Decided != wasDecided
 		})
-		if endPause(); ctx.Err() != nil || !record.Awaits(m.ID) {
+		endPause()
+		if ctx.Err() != nil || !record.Awaits(m.ID) {
 			return
 		}
 		wasDecided = record.Successor.Decided

@@ -60,7 +60,8 @@ func (s *Stack[T]) sweep() {
 	defer s.mu.Unlock()
 	s.idle = slices.Delete(s.idle, 0, s.unused)
 	s.unused = len(s.idle)
-	if s.timing = len(s.idle) > 0; s.timing {
+	s.timing = len(s.idle) > 0
+	if s.timing {
 		time.AfterFunc(keepFor, s.sweep)
 	}
 }

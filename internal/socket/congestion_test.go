@@ -40,7 +40,8 @@ func TestWritesRestartBBRAndCountPackets(t *testing.T) {
 	}
 	state := a.tending.Load()
 	state.tendedAt, state.restartedAt = time.Time{}, time.Now().Add(-restartAfter)
-	if testkit.Must(a.Write(nil)); knowsBandwidth() {
+	testkit.Must(a.Write(nil))
+	if knowsBandwidth() {
 		t.Error("BBR was not restarted")
 	}
 	if sent := packets.Sent.Load(); sent < exchanges {

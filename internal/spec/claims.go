@@ -83,7 +83,8 @@ func (s *Spec) usualTLSPort() (Port, bool) {
 func DropClaims(root *yaml.Node) {
 	DropKeys(root, "hosts", "home")
 	for _, port := range valueOf(root, "ports").Content {
-		if DropKeys(port, "host", "public"); valueOf(port, "expose").Value == string(ExposeTCP) {
+		DropKeys(port, "host", "public")
+		if valueOf(port, "expose").Value == string(ExposeTCP) {
 			DropKeys(port, "expose")
 		}
 	}

@@ -85,7 +85,8 @@ func (p *Paths) UnmarshalJSON(text []byte) error {
 	if json.Unmarshal(text, &single) != nil {
 		return json.Unmarshal(text, (*[]string)(p))
 	}
-	if *p = nil; single != "" {
+	*p = nil
+	if single != "" {
 		*p = Paths{single}
 	}
 	return nil
@@ -193,7 +194,8 @@ func (s Spec) checkDirectoriesOf(next Spec, forced bool) error {
 // readPaths returns a reader of one path or a list of them.
 func readPaths(into *Paths, count *int) func(value) {
 	parse := func(text string) (string, error) {
-		if *count++; *count > maxDirectories {
+		*count++
+		if *count > maxDirectories {
 			return "", fmt.Errorf("a service may have at most %d state directories", maxDirectories)
 		}
 		dir, err := parseState(text)

@@ -152,7 +152,8 @@ func fits(node *yaml.Node, depth int, leftBytes *int) bool {
 	if node.Kind == yaml.AliasNode && node.Alias != nil {
 		node = node.Alias
 	}
-	if *leftBytes -= 1 + len(node.Value); *leftBytes < 0 || depth > maxDepth {
+	*leftBytes -= 1 + len(node.Value)
+	if *leftBytes < 0 || depth > maxDepth {
 		return false
 	}
 	return !slices.ContainsFunc(node.Content, func(child *yaml.Node) bool { return !fits(child, depth+1, leftBytes) })

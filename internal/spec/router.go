@@ -423,7 +423,8 @@ type patternSet struct {
 const maxPatterns, maxPatternBytes = 500, 256
 
 func (s *patternSet) add(pattern string) error {
-	if s.count++; s.count > maxPatterns {
+	s.count++
+	if s.count > maxPatterns {
 		return fmt.Errorf("a spec may have at most %d patterns in reads and writes together", maxPatterns)
 	}
 	if len(pattern) > maxPatternBytes {

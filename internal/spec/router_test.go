@@ -174,7 +174,8 @@ func TestAReadThatNamesAnotherMethodIsAWrite(t *testing.T) {
 		{"payment_method=card&q=_method", "Access-Control-Request-Method", false},
 	} {
 		req := httptest.NewRequest(http.MethodGet, "/posts/1?"+test.query, nil)
-		if req.Header.Set(test.field, "DELETE"); router.Route(req).Write != test.write {
+		req.Header.Set(test.field, "DELETE")
+		if router.Route(req).Write != test.write {
 			t.Errorf("with ?%s and %s the route is %+v", test.query, test.field, router.Route(req))
 		}
 	}

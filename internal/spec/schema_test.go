@@ -126,7 +126,8 @@ func documentedKeys(t *testing.T) map[string]string {
 	meanings := map[string]string{}
 	for _, row := range keyRow.FindAllStringSubmatch(linkMarkup.ReplaceAllString(string(page), "$1"), -1) {
 		key := strings.ToLower(row[1]) // NAME stands for any name
-		if meanings[key] = row[3]; row[2] != "" {
+		meanings[key] = row[3]
+		if row[2] != "" {
 			meanings[key] += " Default: " + row[2] + "."
 		}
 	}

@@ -305,7 +305,8 @@ func (i Idempotency) NamesCaller() bool { return !slices.Equal(i.Caller, default
 // stateCaller sets a list of the spec's own. One that equals the default is stored in lower case, which tells the two
 // apart, and names the same headers to nodes of any release.
 func (i *Idempotency) stateCaller(names []string) {
-	if i.Caller = names; !i.NamesCaller() {
+	i.Caller = names
+	if !i.NamesCaller() {
 		for at, name := range names {
 			i.Caller[at] = strings.ToLower(name)
 		}

@@ -118,7 +118,8 @@ func (d *direction) Write(p []byte) (int, error) {
 func (d *direction) beginWrite() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.isWriting = true; !d.isLookDue {
+	d.isWriting = true
+	if !d.isLookDue {
 		d.lookAfter(watchInterval)
 	}
 }
@@ -183,7 +184,8 @@ func (j *joint) look() {
 }
 
 func (j *joint) lookAfter(interval time.Duration) {
-	if j.isLookDue = true; j.timer == nil {
+	j.isLookDue = true
+	if j.timer == nil {
 		j.timer = time.AfterFunc(interval, j.look)
 	} else {
 		j.timer.Reset(interval)

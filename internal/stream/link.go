@@ -120,7 +120,8 @@ func (l *Link) take(kind byte, count int, data []byte) (valid bool) {
 	defer l.mu.Unlock()
 	switch {
 	case kind == recordData && !l.finished && l.unread.Len()+l.owed+count <= l.window.bytes:
-		if l.window.usedBytes += count; l.unread.Len() == 0 {
+		l.window.usedBytes += count
+		if l.unread.Len() == 0 {
 			l.unread = *bytes.NewBuffer(data)
 		} else {
 			l.unread.Write(data)
@@ -184,7 +185,8 @@ func (l *Link) read(p []byte) (n, credit int, err error) {
 	if l.unread.Len() == 0 && l.unread.Cap() > minBufferBytes {
 		l.unread = bytes.Buffer{}
 	}
-	if l.owed += n; l.owed >= max(WindowBytes/4, l.window.bytes/64) {
+	l.owed += n
+	if l.owed >= max(WindowBytes/4, l.window.bytes/64) {
 		credit, l.owed = l.owed, 0
 	}
 	return n, credit, nil

@@ -159,7 +159,8 @@ func (o *Output) Read(p []byte) (int, error) {
 		o.current = o.next()
 	}
 	n := copy(p, o.current.data)
-	if o.current.data = o.current.data[n:]; len(o.current.data) == 0 {
+	o.current.data = o.current.data[n:]
+	if len(o.current.data) == 0 {
 		o.current.data = nil // or an idle stream would keep its last chunk
 	}
 	return n, nil
@@ -191,7 +192,8 @@ func (o *Output) next() chunk {
 func (o *Output) pop() (c chunk, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.atGate = len(o.queue) > 0; o.atGate {
+	o.atGate = len(o.queue) > 0
+	if o.atGate {
 		c = o.shift()
 	}
 	return c, o.atGate
@@ -202,7 +204,8 @@ func (o *Output) shift() chunk {
 	c := o.queue[0]
 	o.queue[0], o.queue = chunk{}, o.queue[1:]
 	o.passedBytes += c.size()
-	if o.heldBytes -= c.size(); c.charged {
+	o.heldBytes -= c.size()
+	if c.charged {
 		o.options.Memory.Give(o.options.Holder, c.size())
 	}
 	notify.Wake(o.taken)

@@ -32,7 +32,8 @@ func Socket(conn net.Conn) Conn { return AppSocket(conn, func() bool { return fa
 // process itself would, so died is asked, as the end is read, whether that is what has happened.
 func AppSocket(conn net.Conn, died func() bool) Conn {
 	s := &socketEnd{conn: conn, died: died}
-	if s.secure, _ = conn.(*tls.Conn); s.secure != nil {
+	s.secure, _ = conn.(*tls.Conn)
+	if s.secure != nil {
 		conn = s.secure.NetConn()
 	}
 	s.tcp = conn.(tcpConn)

@@ -132,7 +132,8 @@ func TestAClientWithTenThousandIdleStreamsLosesOnlyItsOwn(t *testing.T) {
 			}
 			var honest []net.Conn
 			for i := range 10_000 {
-				if open("greedy"); i%1000 == 0 {
+				open("greedy")
+				if i%1000 == 0 {
 					honest = append(honest, open(fmt.Sprint("honest-", i)))
 					time.Sleep(time.Hour)
 				}
@@ -186,11 +187,13 @@ func TestALinkHoldsOneWindowAndTellsAnEndFromAnInterruption(t *testing.T) {
 			near, far := net.Pipe()
 			sender, receiver := NewLink(near), NewLink(far)
 			written, ended := flood(finishing{sender, finish}, data)
-			if synctest.Wait(); written.Load() != WindowBytes {
+			synctest.Wait()
+			if written.Load() != WindowBytes {
 				t.Errorf("%d bytes were sent to a client that reads none", written.Load())
 			}
 			got, err := io.ReadAll(receiver)
-			if testkit.Check(t, <-ended); !bytes.Equal(got, data) || (err == nil) != finish {
+			testkit.Check(t, <-ended)
+			if !bytes.Equal(got, data) || (err == nil) != finish {
 				t.Errorf("%d bytes of %d came: %v", len(got), len(data), err)
 			}
 		})

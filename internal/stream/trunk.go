@@ -97,7 +97,8 @@ func ServeTrunk(ctx context.Context, transport io.ReadWriteCloser, server TrunkS
 		ctx, s.interrupt = context.WithCancel(t.ctx)
 		handlers.Go(func() {
 			server.Handle(ctx, s.link)
-			if s.interrupt(); server.Places != nil {
+			s.interrupt()
+			if server.Places != nil {
 				server.Places.Give(server.Holder, 1)
 			}
 			_ = s.link.Close()
@@ -196,7 +197,8 @@ func (t *Trunk) receive(opened func(*strand)) {
 		case kind == recordClose:
 			t.forget(s)
 			// A link that has finished both ways may still have bytes for its handler to pass on.
-			if s.link.fail(errLinkLost); s.interrupt != nil && !s.link.isComplete() {
+			s.link.fail(errLinkLost)
+			if s.interrupt != nil && !s.link.isComplete() {
 				s.interrupt()
 			}
 		case !s.link.take(kind, count, data):
@@ -262,7 +264,8 @@ func (t *Trunk) writeQueued() (more bool) {
 	if cap(batch) <= 2*maxBulkBytes {
 		t.spare = batch
 	}
-	if t.writing = len(t.queued) > 0 && !t.Ended(); !t.writing {
+	t.writing = len(t.queued) > 0 && !t.Ended()
+	if !t.writing {
 		t.room.Broadcast()
 	}
 	return t.writing

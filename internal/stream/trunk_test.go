@@ -53,7 +53,8 @@ func TestATrunksLinksKeepApartAndOneThatStallsHoldsUpNoOther(t *testing.T) {
 		for i := range 40 {
 			others.Go(func() { expectEcho(t, testkit.Must(trunk.Open()), i*i*i*20) })
 		}
-		if others.Wait(); takenBytes.Load() > 8*stream.WindowBytes {
+		others.Wait()
+		if takenBytes.Load() > 8*stream.WindowBytes {
 			t.Errorf("a link that nobody reads has taken %d bytes", takenBytes.Load())
 		}
 	})
@@ -72,7 +73,8 @@ func TestAHandlerIsInterruptedUnlessItsLinkHadFinishedBothWays(t *testing.T) {
 				}
 			}}).Open())
 			testkit.Must(io.ReadAll(link))
-			if testkit.Must(io.WriteString(link, "last")); finishes {
+			testkit.Must(io.WriteString(link, "last"))
+			if finishes {
 				testkit.Check(t, link.CloseWrite())
 			}
 			testkit.Check(t, link.Close())
@@ -104,7 +106,8 @@ func TestATrunkServesOnlyItsShareOfLinksAndItsEndInterruptsThem(t *testing.T) {
 				t.Error("the end of a trunk looked like the end of a stream")
 			}
 		}
-		if synctest.Wait(); places.Used() != 0 {
+		synctest.Wait()
+		if places.Used() != 0 {
 			t.Errorf("%d places are still taken", places.Used())
 		}
 	})
@@ -124,7 +127,8 @@ func TestATrunksEndInterruptsALinkThatHasAnEarlierOnesNumber(t *testing.T) {
 		close(sent)
 		synctest.Wait()
 		testkit.Check(t, near.Close())
-		if synctest.Wait(); places.Used() != 0 {
+		synctest.Wait()
+		if places.Used() != 0 {
 			t.Errorf("%d places are still taken", places.Used())
 		}
 	})

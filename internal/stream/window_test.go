@@ -45,13 +45,15 @@ func TestAWindowGrowsOnlyWhileItIsTheLimit(t *testing.T) {
 				_, err = io.CopyN(&got, receiver, 32<<10)
 			}
 			trips := time.Since(began) / roundTrip
-			if testkit.Check(t, <-ended); !bytes.Equal(got.Bytes(), data) {
+			testkit.Check(t, <-ended)
+			if !bytes.Equal(got.Bytes(), data) {
 				t.Errorf("%s got %d bytes", name, got.Len())
 			}
 			if (trips <= 4) != c.grows || (memory.Used() > 0) != c.grows {
 				t.Errorf("%s took %d round trips and %d bytes of memory", name, trips, memory.Used())
 			}
-			if testkit.Check(t, receiver.Close()); memory.Used() != 0 {
+			testkit.Check(t, receiver.Close())
+			if memory.Used() != 0 {
 				t.Errorf("%s keeps %d bytes", name, memory.Used())
 			}
 			synctest.Wait()

@@ -58,7 +58,8 @@ func (m *SpareMeter) Processors() int {
 	const shortest, longest = 100 * time.Millisecond, time.Second // The kernel counts in hundredths of a second.
 	if passed := time.Since(m.read); passed >= shortest {
 		idle := ReadProcessors().Idle
-		if m.spare = max(0, int((idle-m.idle)/passed)); passed > longest {
+		m.spare = max(0, int((idle-m.idle)/passed))
+		if passed > longest {
 			m.spare = 0
 		}
 		m.read, m.idle = time.Now(), idle

@@ -210,7 +210,8 @@ func (s *search) heed(refused *exchange.Refused) {
 	if len(refused.Members) > 0 {
 		s.members = refused.Members
 	}
-	if s.primary = refused.Primary; s.primary != "" && !s.peers.Alive(s.primary) {
+	s.primary = refused.Primary
+	if s.primary != "" && !s.peers.Alive(s.primary) {
 		s.unreachable = s.primary
 	}
 }

@@ -32,7 +32,8 @@ func (c *meteredConn) Write(p []byte) (int, error) {
 
 func (c *meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if c.meter.Received(n); n > 0 && c.clientSpoke.Swap(false) {
+	c.meter.Received(n)
+	if n > 0 && c.clientSpoke.Swap(false) {
 		c.meter.Turn()
 	}
 	return n, err

@@ -62,7 +62,8 @@ func (t *Trunks[Place]) pending(place Place) *pendingTrunk {
 	go func() {
 		defer close(p.done)
 		var transport io.ReadWriteCloser
-		if transport, p.err = t.Connect(place); p.err == nil {
+		transport, p.err = t.Connect(place)
+		if p.err == nil {
 			p.trunk = stream.NewTrunk(transport)
 		}
 	}()

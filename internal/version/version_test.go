@@ -8,10 +8,12 @@ func TestAFeatureIsAllowedFromItsVersionOn(t *testing.T) {
 	if gate.Allows(feature) {
 		t.Error("a feature is allowed while older nodes may run")
 	}
-	if gate.Raise(Newest); !gate.Allows(feature) {
+	gate.Raise(Newest)
+	if !gate.Allows(feature) {
 		t.Error("a feature is refused after the upgrade")
 	}
-	if gate.Raise(Oldest); gate.Version() != Newest {
+	gate.Raise(Oldest)
+	if gate.Version() != Newest {
 		t.Errorf("the version fell to %d", gate.Version())
 	}
 	if none := (*Gate)(nil); !none.Allows(feature) {

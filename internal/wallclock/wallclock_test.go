@@ -106,7 +106,8 @@ func TestAPeerThatIsDownKeepsItsSayForAWhile(t *testing.T) {
 func TestAPausedGuestAsksAgainAndForgetsWhatItKnew(t *testing.T) {
 	w := newWorld(map[id.Node]time.Duration{"b": 0, "c": 0})
 	w.now, w.peers = w.now.Add(time.Hour), nil
-	if w.Now(); len(w.wake) == 0 {
+	w.Now()
+	if len(w.wake) == 0 {
 		t.Error("it does not ask again")
 	}
 	w.Ask(t.Context())

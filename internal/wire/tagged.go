@@ -26,7 +26,8 @@ func TaggedNumber[T ~uint64 | ~uint32 | ~uint8 | ~int | ~int64](c Codec, tag Tag
 	case c.R == nil:
 	case c.R.seek(tag, protowire.VarintType):
 		x := c.R.Uint()
-		if *p = T(x); uint64(*p) != x {
+		*p = T(x)
+		if uint64(*p) != x {
 			c.R.Fail()
 		}
 	default:
@@ -61,7 +62,8 @@ func (c Codec) TaggedBytes(tag Tag, p *[]byte) {
 // TaggedText codes a string, unless it is empty.
 func TaggedText[T ~string](c Codec, tag Tag, p *T) {
 	b := []byte(*p)
-	if c.TaggedBytes(tag, &b); c.R != nil {
+	c.TaggedBytes(tag, &b)
+	if c.R != nil {
 		*p = T(b)
 	}
 }
@@ -86,7 +88,8 @@ func (c Codec) Record(code func(Codec)) {
 		return
 	}
 	inner := NewReader(c.R.Bytes())
-	if code(Codec{R: inner}); inner.Finish() != nil {
+	code(Codec{R: inner})
+	if inner.Finish() != nil {
 		c.R.Fail()
 	}
 }

@@ -57,7 +57,8 @@ func TestAReaderPassesOverTagsThatItDoesNotKnow(t *testing.T) {
 	c, flag := wire.Codec{R: r}, false
 	r.Uint()
 	c.TaggedFlag(2, &flag)
-	if c.EndTagged(); r.Finish() != nil || !flag {
+	c.EndTagged()
+	if r.Finish() != nil || !flag {
 		t.Errorf("the flag is %v, with %v", flag, r.Err())
 	}
 }

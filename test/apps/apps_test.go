@@ -114,7 +114,8 @@ func killUnderLoad(t *testing.T, p *process) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if t.Log(report.Outcomes); report.Err() != nil {
+	t.Log(report.Outcomes)
+	if report.Err() != nil {
 		t.Error(report.Err())
 	}
 }
@@ -141,7 +142,8 @@ func TestStreamsShowOnlyWhatSurvivesKill(t *testing.T) {
 		t.Fatal(err)
 	}
 	report := testkit.Must(check.File(t.Context(), config.Path, check.Options{MinReads: 1, MinMessages: longEvery}))
-	if t.Logf("%+v", report.Streams); report.Err() != nil || report.Streams.Replies == 0 {
+	t.Logf("%+v", report.Streams)
+	if report.Err() != nil || report.Streams.Replies == 0 {
 		t.Error("there must be replies, and no violations:", report.Err())
 	}
 }
@@ -219,14 +221,16 @@ type stoppingMedium struct {
 }
 
 func (s *stoppingMedium) setCounter(n, value int64) error {
-	if s.stepsLeft--; s.stepsLeft < 0 {
+	s.stepsLeft--
+	if s.stepsLeft < 0 {
 		return io.ErrClosedPipe
 	}
 	return s.medium.setCounter(n, value)
 }
 
 func (s *stoppingMedium) setRecord(ticket int64, record []byte) error {
-	if s.stepsLeft--; s.stepsLeft < 0 {
+	s.stepsLeft--
+	if s.stepsLeft < 0 {
 		return errors.Join(io.ErrClosedPipe, s.medium.setRecord(ticket, record[:len(record)/2]))
 	}
 	return s.medium.setRecord(ticket, record)
@@ -252,7 +256,8 @@ func TestBlobsAreKeptAndVerified(t *testing.T) {
 	if call(h, "GET", "/blobs/a", "").Body.String() != content || call(h, "GET", "/blobs/b/sum", "").Body.String() != generated {
 		t.Error("the vacuum changed a blob")
 	}
-	if call(h, "DELETE", "/blobs/b", ""); call(h, "GET", "/blobs/b", "").Code != http.StatusNotFound {
+	call(h, "DELETE", "/blobs/b", "")
+	if call(h, "GET", "/blobs/b", "").Code != http.StatusNotFound {
 		t.Error("a deleted blob is still there")
 	}
 	if err := os.Truncate(filepath.Join(dir, "blobs", "61"), 4096); err != nil {

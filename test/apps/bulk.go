@@ -20,7 +20,8 @@ func Checksum(r io.Reader) (uint32, error) {
 
 func sendNoise(w http.ResponseWriter, r *http.Request) {
 	size, _ := strconv.ParseInt(r.URL.Query().Get("bytes"), 10, 64)
-	if w.Header().Set("Content-Type", "application/octet-stream"); !r.URL.Query().Has("chunked") {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if !r.URL.Query().Has("chunked") {
 		w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	}
 	_, _ = io.Copy(w, Noise(size)) // fails only if the client has left

@@ -51,7 +51,8 @@ func (s *subscriber) relay(ctx context.Context, send func(text []byte) error) {
 		case <-ctx.Done():
 		case shared := <-s.unsent:
 			m := *shared
-			if m.Number = number; s.padded && number%longEvery == 0 {
+			m.Number = number
+			if s.padded && number%longEvery == 0 {
 				m.Padding = strings.Repeat("x", longBytes)
 			}
 			if text, err := json.Marshal(m); err != nil || send(text) != nil || m.Error != "" {
@@ -78,7 +79,8 @@ func (a *audience) join(r *http.Request) (context.Context, *subscriber, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := &subscriber{every: every, phase: a.joined % every, padded: r.URL.Query().Has("padded"), unsent: make(chan *message, maxUnsent), drop: drop}
-	if a.joined++; a.subscribers == nil {
+	a.joined++
+	if a.subscribers == nil {
 		a.subscribers = map[*subscriber]bool{}
 	}
 	a.subscribers[s] = true

@@ -75,7 +75,8 @@ func migrate(dir string) error {
 		return err
 	}
 	took, err := time.ParseDuration(cmp.Or(os.Getenv(EnvMigrationTime), "0s"))
-	if time.Sleep(took); fails || err != nil {
+	time.Sleep(took)
+	if fails || err != nil {
 		return cmp.Or(err, errors.New("the migration failed, as asked"))
 	}
 	text, _ := json.Marshal(Release{State: r.Code, Migration: rand.Text()}) // a struct of strings

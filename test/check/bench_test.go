@@ -23,7 +23,8 @@ func faultlessRecord(attempts int) *load.Record {
 			Due: at, Sent: at, Done: at + rand.N(100*time.Millisecond),
 		}
 		s := stalls[id]
-		if s.ID = id; i%5 == 0 {
+		s.ID = id
+		if i%5 == 0 {
 			a.Kind, a.Print = load.Write, rand.Uint32()
 			s.Count, s.Latest = s.Count+1, append([]uint32{a.Print}, s.Latest[:min(len(s.Latest), 2)]...)
 			stalls[id] = s

@@ -149,7 +149,8 @@ func Record(ctx context.Context, record *load.Record, options Options) (*Report,
 		c.index, c.checkAnswers, c.checkRetries, c.checkHistory, c.checkEffects, c.checkReads,
 		c.checkRealTime, c.checkSessions, c.checkConvergence, c.checkStreams, c.checkQueue, c.summarize, c.summarizeStreams, c.checkEvidence,
 	} {
-		if step(); ctx.Err() != nil {
+		step()
+		if ctx.Err() != nil {
 			return nil, fmt.Errorf("the check did not finish: %w", ctx.Err())
 		}
 	}

@@ -108,7 +108,8 @@ func (c *checker) fail(rule Rule, a *load.Attempt, format string, args ...any) {
 		i, c.report.Violations = len(c.report.Violations), append(c.report.Violations, Violation{Rule: rule})
 	}
 	v := &c.report.Violations[i]
-	if v.Count++; len(v.Examples) == examplesKept {
+	v.Count++
+	if len(v.Examples) == examplesKept {
 		return
 	}
 	for i, arg := range args {

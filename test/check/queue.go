@@ -73,7 +73,8 @@ func (c *checker) checkQueue() {
 
 func (s *QueueSummary) count(w queuedWrite) {
 	if w.receipt != nil {
-		if s.Accepted++; w.ran() {
+		s.Accepted++
+		if w.ran() {
 			s.Ran++
 		}
 	} else if w.firstThatMayHaveRun() == nil {

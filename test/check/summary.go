@@ -157,7 +157,8 @@ func siteWaits(list []Wait) []SiteWaits {
 				g = &group{servedBy: map[string]int{}}
 				groups[k] = g
 			}
-			if g.waits = append(g.waits, w.Wait); w.ServedBy != "" {
+			g.waits = append(g.waits, w.Wait)
+			if w.ServedBy != "" {
 				g.servedBy[w.ServedBy]++
 			}
 		}

@@ -69,8 +69,10 @@ func watchPurse(s *rig.Service, act func()) (answers, wrong int, first string) {
 			if _, err := fmt.Sscan(string(body), &left, &right); err != nil || answer.StatusCode != http.StatusOK {
 				continue
 			}
-			if answers++; left+right != 100 {
-				if wrong++; first == "" {
+			answers++
+			if left+right != 100 {
+				wrong++
+				if first == "" {
 					first = fmt.Sprintf("%q from %s", body, answer.Header.Get("Driftwell-Served-By"))
 				}
 			}

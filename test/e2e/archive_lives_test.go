@@ -36,7 +36,8 @@ func TestARestoreAcrossADeletionRunsNoUndoneWriteAgain(t *testing.T) {
 	c.Must(c.TryJSON(&restored, "restore", s.Name, "--at", then, "--yes"))
 	s.Expect("409 rolled-back", "paris-1", "POST /notes", "undone", "Idempotency-Key", "undone")
 	s.Expect("409 rolled-back", "paris-1", "POST /notes", "unrelated", "Idempotency-Key", "unrelated")
-	if expectNotes(s, "kept"); restored.Warning != "" || restored.Unarchived {
+	expectNotes(s, "kept")
+	if restored.Warning != "" || restored.Unarchived {
 		t.Errorf("the restore has given %+v", restored)
 	}
 }
@@ -75,7 +76,8 @@ func TestAnEarlierIncarnationDoesNotPassForThePresent(t *testing.T) {
 	c.Deploy(opsSpec(rig.Spec{"archive": "none"}))
 	expectFailure(c, []string{"restore", s.Name, "--at", "now", "--yes"}, "not being archived")
 	var restored admin.Restored
-	if c.Must(c.TryJSON(&restored, "restore", s.Name, "--at", then, "--yes")); !restored.Unarchived {
+	c.Must(c.TryJSON(&restored, "restore", s.Name, "--at", then, "--yes"))
+	if !restored.Unarchived {
 		t.Error("the restore claims that the archive can undo it")
 	}
 }
@@ -94,7 +96,8 @@ func TestGoingBackKeepsTheLatestSecretsSitesAndPrivacy(t *testing.T) {
 	expectFailure(c, []string{"fork", s.Name, "past", "--at", then, "--primary", "london"}, "paris")
 	c.Run("restore", s.Name, "--at", then, "--yes")
 	s.Expect("404 unknown-service", "paris-1", "GET /release", "")
-	if awaitArchived(s); s.AwaitRedundant().Archive.Keep.Hours() != 9 {
+	awaitArchived(s)
+	if s.AwaitRedundant().Archive.Keep.Hours() != 9 {
 		t.Error("the shorter keep has come back")
 	}
 
@@ -181,7 +184,8 @@ func TestAServiceWithSitesIsArchivedElsewhereOnlyIfItAsks(t *testing.T) {
 }
 
 func TestTheLastReleasesBackupAndArchiveAreRestored(t *testing.T) {
-	if t.Parallel(); runtime.GOARCH != "amd64" {
+	t.Parallel()
+	if runtime.GOARCH != "amd64" {
 		t.Skip("their image is for amd64")
 	}
 	c := rig.Up(t, threeSites())

@@ -96,7 +96,8 @@ func TestAServiceIsRestoredInPlaceAcrossADeploy(t *testing.T) {
 	if err == nil && justAfter.Time.Before(restored.StoppedAt) {
 		t.Error("a time after the restore gives the state that it has undone")
 	}
-	if expectSchema(s, "1"); runningRelease(s, "paris-1").Password != stem+"2" {
+	expectSchema(s, "1")
+	if runningRelease(s, "paris-1").Password != stem+"2" {
 		t.Error("a secret that had been replaced has come back")
 	}
 	if again := book("201", "early", "Driftwell-Session", late.Header.Get("Driftwell-Session")); again.Body != early.Body {
@@ -108,7 +109,8 @@ func TestAServiceIsRestoredInPlaceAcrossADeploy(t *testing.T) {
 	s.Await("the replaced state to be set aside", func(now status.Service) bool { return len(now.SetAsideAt) >= 2 })
 
 	c.Run("restore", s.Name, "--at", restored.StoppedAt.Format(time.RFC3339Nano), "--yes")
-	if expectSchema(s, "2"); countBookings(s, "paris-1", 1) != 3 || book("201", "late").Body != late.Body {
+	expectSchema(s, "2")
+	if countBookings(s, "paris-1", 1) != 3 || book("201", "late").Body != late.Body {
 		t.Error("the restore was not undone")
 	}
 	book("409 rolled-back", "meanwhile")
@@ -280,7 +282,8 @@ func TestADamagedArchiveFailsARestoreAndChangesNothing(t *testing.T) {
 		expectFailure(c, []string{"archive", "check", s.Name}, "missing")
 		c.Must(os.WriteFile(path, whole, 0o600))
 	}
-	if expectNotes(s, "a", "b"); s.AwaitRedundant().Incarnation != incarnation {
+	expectNotes(s, "a", "b")
+	if s.AwaitRedundant().Incarnation != incarnation {
 		t.Error("the service was replaced")
 	}
 	for _, node := range c.Nodes() {
@@ -376,7 +379,8 @@ func TestATenantReachesOnlyItsOwnArchive(t *testing.T) {
 	expectFailure(acme, []string{"archive", "list", s.Name, "--key", key}, "only an operator")
 	expectFailure(acme, []string{"archive", "list", s.Name, "--from", archiveDir(c)}, "needs the secrets")
 	var forked admin.Restored
-	if c.Must(c.TryJSON(&forked, "fork", s.Name, "copy", "--at", "now")); forked.Tenant != "acme" {
+	c.Must(c.TryJSON(&forked, "fork", s.Name, "copy", "--at", "now"))
+	if forked.Tenant != "acme" {
 		t.Errorf("an operator's fork belongs to %q", forked.Tenant)
 	}
 

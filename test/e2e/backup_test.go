@@ -122,7 +122,8 @@ func TestABackupHoldsNoPartOfWritesThatOverlap(t *testing.T) {
 	for ticks := time.Tick(250 * time.Millisecond); len(saved) == 0; <-ticks {
 		key := keys
 		booking.Go(func() { book(key, "X-Fault", "dawdle") })
-		if keys++; keys == 3 {
+		keys++
+		if keys == 3 {
 			go func() { _, err := c.Try("backup", s.Name, file); saved <- err }()
 		}
 	}

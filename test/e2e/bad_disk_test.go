@@ -46,7 +46,8 @@ func TestACopyWithAnUnreadableSectorIsRebuiltOrReplaced(t *testing.T) {
 			}
 		}
 		var reported status.Service
-		if samples++; c.TryJSON(&reported, "status", s.Name) == nil && reported.Redundant {
+		samples++
+		if c.TryJSON(&reported, "status", s.Name) == nil && reported.Redundant {
 			redundant++
 		}
 	}

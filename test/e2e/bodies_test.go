@@ -23,7 +23,8 @@ func TestBodiesOfAnySizePassWithTheDefaultLimits(t *testing.T) {
 			resp := s.Open(node, fmt.Sprint(request, "bytes=", size), nil)
 			got, err := apps.Checksum(resp.Body)
 			isWhole := err == nil && got == testkit.Must(apps.Checksum(apps.Noise(size)))
-			if c.Must(resp.Body.Close()); !isWhole || resp.ContentLength != length {
+			c.Must(resp.Body.Close())
+			if !isWhole || resp.ContentLength != length {
 				t.Errorf("%s at %s got %s with a length of %d: %v", request, node, resp.Status, resp.ContentLength, err)
 			}
 		}

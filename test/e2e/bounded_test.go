@@ -163,7 +163,8 @@ func (b *bounded) floodUntilFull(name func(i int64) string, blobBytes int, words
 		flooding.Go(func() {
 			for i := next.Add(1); i < enough; i = next.Add(1) {
 				w := write{gateway: gateway, request: fmt.Sprintf("POST /blobs/%s?bytes=%d", name(i), blobBytes), key: fmt.Sprint("flood-", i)}
-				if last[client] = w.attempt(b.t); last[client].Status == http.StatusOK {
+				last[client] = w.attempt(b.t)
+				if last[client].Status == http.StatusOK {
 					successes.Add(1)
 				} else if outcome := last[client].Outcome(); outcome != "503 overloaded" && outcome != "504 outcome-unknown" {
 					return

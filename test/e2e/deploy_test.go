@@ -64,7 +64,8 @@ func TestAFailedDeploySaysWhyAndLeavesNothing(t *testing.T) {
 			}
 		}
 		var services []any
-		if c.Must(c.TryJSON(&services, "list")); len(services) > 0 {
+		c.Must(c.TryJSON(&services, "list"))
+		if len(services) > 0 {
 			t.Fatalf("a failed deploy left %v", services)
 		}
 		awaitNoTrace(c)

@@ -235,7 +235,8 @@ func TestAQueuedWriteThatFollowsAForcedDeletionIsKeptUntilItIsPurged(t *testing.
 	})
 	c.Run("purge", s.Name)
 	var left purge.Report
-	if c.Must(c.TryJSON(&left, "purge")); len(left.Items) > 0 {
+	c.Must(c.TryJSON(&left, "purge"))
+	if len(left.Items) > 0 {
 		t.Errorf("the purge has left %+v", left.Items)
 	}
 }

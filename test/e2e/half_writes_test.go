@@ -151,7 +151,8 @@ func TestAReaderShowsNoHalfOfAJobThatHoldsNoLock(t *testing.T) {
 		Readers string `json:"recommended_readers"`
 	}
 	c.Must(json.Unmarshal(out, &report))
-	if t.Logf("it recommends `readers: %s`", report.Readers); report.Readers == "none" {
+	t.Logf("it recommends `readers: %s`", report.Readers)
+	if report.Readers == "none" {
 		return
 	}
 	s := purseDeploy(t, purseSpec().With(rig.Spec{"readers": report.Readers}))

@@ -133,7 +133,8 @@ func TestCommandsReachInstances(t *testing.T) {
 	}
 	c.Run("delete", "notes")
 	var left purge.Report
-	if c.Must(c.TryJSON(&left, "purge")); len(left.Items) > 0 {
+	c.Must(c.TryJSON(&left, "purge"))
+	if len(left.Items) > 0 {
 		t.Errorf("the deletion has left %+v", left.Items)
 	}
 	c.Run("restore", "notes", "--at", "now")
@@ -200,7 +201,8 @@ func TestATenantsInstancesRunJobsAndTakeCalls(t *testing.T) {
 		t.Errorf("the job was given the key %q", key)
 	}
 	var own jobs.Status
-	if c.Must(c.TryJSON(&own, "jobs", s.Name, "--job", "tick")); own.Last != nil {
+	c.Must(c.TryJSON(&own, "jobs", s.Name, "--job", "tick"))
+	if own.Last != nil {
 		t.Errorf("the service itself has run the job: %+v", own.Last)
 	}
 

@@ -32,7 +32,8 @@ func awaitLeases(s *rig.Service) (primary, second string) {
 		primary = s.Primary()
 		before := leasedReads(s, primary)
 		s.Send(primary, readStall, "")
-		if s.Send(primary, readStall, ""); leasedReads(s, primary) == before {
+		s.Send(primary, readStall, "")
+		if leasedReads(s, primary) == before {
 			return errors.New("the voters have confirmed it")
 		}
 		return nil
@@ -50,7 +51,8 @@ func TestALeasedSiteThatIsPausedAndCutOffAnswersNothingStale(t *testing.T) {
 	primary, second := awaitLeases(s)
 	c.Must(c.Pause(t.Context(), second))
 	before := leasedReads(s, primary)
-	if s.Expect("200", primary, readStall, ""); leasedReads(s, primary) != before {
+	s.Expect("200", primary, readStall, "")
+	if leasedReads(s, primary) != before {
 		t.Error("the primary's own lease has confirmed a read")
 	}
 	c.Must(c.Resume(t.Context(), second))

@@ -68,7 +68,8 @@ func watchLog(c *rig.Cluster, node, text string) (await func()) {
 		deadline := time.Now().Add(rig.Patience)
 		for tick := time.Tick(2 * time.Millisecond); time.Now().Before(deadline); <-tick {
 			log, err := os.ReadFile(path)
-			if c.Must(err); bytes.Contains(log[len(before):], []byte(text)) {
+			c.Must(err)
+			if bytes.Contains(log[len(before):], []byte(text)) {
 				return
 			}
 		}
@@ -172,7 +173,8 @@ func moveThroughFault(t *testing.T, phase movePhase, victim moveVictim, fault mo
 		_, err := c.Try("move", service.Name, "--primary", "tokyo")
 		commanded <- err
 	}()
-	if awaitPhase(); phase.name == "copying" {
+	awaitPhase()
+	if phase.name == "copying" {
 		awaitCopying(c, "london", "tokyo")
 	}
 	clients.Notef("%s %s while %s", victim.node, fault.name, phase.name)

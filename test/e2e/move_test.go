@@ -66,7 +66,8 @@ func TestHandoversInARowFailNoRequest(t *testing.T) {
 		site := []string{"tokyo", "london", "paris"}[i%3]
 		clients.Writes(20)
 		var status status.Service
-		if c.Must(c.TryJSON(&status, "move", service.Name, "--primary", site)); string(status.Primary.Site) != site {
+		c.Must(c.TryJSON(&status, "move", service.Name, "--primary", site))
+		if string(status.Primary.Site) != site {
 			t.Fatalf("after move %d, to %s: %+v", i, site, status)
 		}
 	}

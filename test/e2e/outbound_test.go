@@ -175,12 +175,14 @@ func TestOnlyAPrimaryThatAsksReachesTheOutsideAndNothingElse(t *testing.T) {
 	}
 	readOutside := func() { // No second container may reach the outside, or answer without it.
 		answer := s.Expect("200", string(backup.Node), "GET /reach?url=http://"+publicIP, "")
-		if says(t, answer, "welcome"); !servedAt(answer, "london-1") {
+		says(t, answer, "welcome")
+		if !servedAt(answer, "london-1") {
 			t.Fatalf("%s answered", answer.Header.Get("Driftwell-Served-By"))
 		}
 	}
 	c.Eventually("a reader to be stopped for calling out", func() error {
-		if readOutside(); !bytes.Contains(c.Run("events", s.Name), []byte("tried to reach the outside")) {
+		readOutside()
+		if !bytes.Contains(c.Run("events", s.Name), []byte("tried to reach the outside")) {
 			return fmt.Errorf("%d were started", readerCount(s, string(backup.Node), "starts"))
 		}
 		return nil

@@ -251,7 +251,8 @@ func TestACutOffSiteServesWithinItsStalenessBound(t *testing.T) {
 		sites := []string{"tokyo-1", "london-1"}
 		for _, node := range sites {
 			c.Eventually("the reader at "+node+" to answer", func() error {
-				if s.Send(node, readStall, ""); readerCount(s, node, "served") == 0 {
+				s.Send(node, readStall, "")
+				if readerCount(s, node, "served") == 0 {
 					return errors.New("it has answered nothing")
 				}
 				return nil
@@ -290,7 +291,8 @@ func TestAPausedLeaseholderAnswersNothingStale(t *testing.T) {
 		s := c.Deploy(spec, "--primary", "london")
 		bookOnce(s, "london-1", "first")
 		c.Eventually("the reader, if there is to be one, to answer", func() error {
-			if s.Send("london-1", readStall, ""); spec["readers"] == "live" && readerCount(s, "london-1", "served") == 0 {
+			s.Send("london-1", readStall, "")
+			if spec["readers"] == "live" && readerCount(s, "london-1", "served") == 0 {
 				return errors.New("it has answered nothing")
 			}
 			return nil

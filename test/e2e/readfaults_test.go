@@ -67,7 +67,8 @@ func TestEveryLevelKeepsItsPromiseUnderFaults(t *testing.T) {
 			}
 			// The same clients do catch a copy that ignores their tokens.
 			report, err := check.File(t.Context(), runs[consistency.Eventual].Path, check.Options{Level: "session"})
-			if c.Must(err); !report.Broke(check.ReadYourWrites) {
+			c.Must(err)
+			if !report.Broke(check.ReadYourWrites) {
 				t.Error("no eventual read missed its client's write, so the clients are too gentle")
 			}
 		})

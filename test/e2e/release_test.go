@@ -106,7 +106,8 @@ func TestReleasesSucceedOrLeaveTheDataAsItWas(t *testing.T) {
 	s.AwaitRedundant()
 	expectSchema(s, "1")
 	var again admin.Deployed
-	if c.Must(c.TryJSON(&again, deployArgs(c, first)...)); !again.Unchanged || again.Release != 6 {
+	c.Must(c.TryJSON(&again, deployArgs(c, first)...))
+	if !again.Unchanged || again.Release != 6 {
 		t.Errorf("deploying what was rolled back to gave %+v", again)
 	}
 	want := []release.State{release.Superseded, release.Superseded, release.Failed, release.Failed, release.Failed, release.Current}
@@ -160,7 +161,8 @@ func TestConcurrentDeploysAreOrderedOrRefused(t *testing.T) {
 	releases, succeeded := s.Releases(), 0
 	for i, o := range outcomes {
 		if o.err == nil {
-			if succeeded++; int(o.Release) == len(releases) {
+			succeeded++
+			if int(o.Release) == len(releases) {
 				expectSchema(s, fmt.Sprint(i+1))
 			}
 		} else if !strings.Contains(o.err.Error(), "is still being deployed") {

@@ -79,7 +79,8 @@ func TestAScheduledJobRunsAtMostOnceForEachTime(t *testing.T) {
 
 	c.Run("fork", s.Name, "copy")
 	var inFork []jobs.Status
-	if c.Must(c.TryJSON(&inFork, "jobs", "copy")); len(inFork) > 0 {
+	c.Must(c.TryJSON(&inFork, "jobs", "copy"))
+	if len(inFork) > 0 {
 		t.Errorf("a fork has jobs: %+v", inFork)
 	}
 
@@ -91,7 +92,8 @@ func TestAScheduledJobRunsAtMostOnceForEachTime(t *testing.T) {
 	runsOnAndNeverTwice()
 	// A restored state has no record of jobs, so this one can only have come from the group that was replaced.
 	var rare jobs.Status
-	if c.Must(c.TryJSON(&rare, "jobs", s.Name, "--job", "absent")); rare.Last == nil {
+	c.Must(c.TryJSON(&rare, "jobs", s.Name, "--job", "absent"))
+	if rare.Last == nil {
 		t.Error("the restore has not carried over the claims")
 	}
 }

@@ -79,7 +79,8 @@ func TestBrowsersReadAtCopiesAndKeepTheirSessionsUnderFaults(t *testing.T) {
 	nemesis := faults.New(service, run, rand.Uint64())
 	nemesis.Alone(faults.Isolate, status.RoleBackup)
 	nemesis.Alone(faults.Pause, status.RolePrimary)
-	if run.Check(check.Options{}); readsAtCopies(c, run) == 0 {
+	run.Check(check.Options{})
+	if readsAtCopies(c, run) == 0 {
 		t.Error("no read was answered away from the primary")
 	}
 }

@@ -124,7 +124,8 @@ func TestRepairsKeepWithinTheirPermitsAndBusyServicesGoFirst(t *testing.T) {
 			}
 		case e.Kind == "copy-started":
 			sleepersBegun++
-			if inTransit[e.Service] = true; len(inTransit) > placement.PermitsPerSite {
+			inTransit[e.Service] = true
+			if len(inTransit) > placement.PermitsPerSite {
 				t.Errorf("copies of %v are in transit at once", inTransit)
 			}
 		}

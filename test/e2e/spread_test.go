@@ -31,7 +31,8 @@ func TestServicesAreSpreadOverTheNodesThatHaveRoom(t *testing.T) {
 	for i := range 4 {
 		s := c.Deploy(rig.Quaystall().With(rig.Spec{"name": fmt.Sprint("shop", i)}))
 		reported := s.Await("a primary", func(s status.Service) bool { return s.Primary.Node != "" })
-		if primaries[string(reported.Primary.Node)]++; memberAt(reported, "full-1").Up {
+		primaries[string(reported.Primary.Node)]++
+		if memberAt(reported, "full-1").Up {
 			t.Errorf("a node at its limit of open files took a member: %+v", reported.Members)
 		}
 	}

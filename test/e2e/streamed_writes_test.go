@@ -117,7 +117,8 @@ func TestEveryPlannedStopWaitsForStreamedWrites(t *testing.T) {
 				t.Errorf("through a %s, a write got %s and then %v", planned.name, answer.Status, err)
 			}
 		}
-		if c.Must(<-stopped); tillCount(s, "paris-1", planned.name) != 2 {
+		c.Must(<-stopped)
+		if tillCount(s, "paris-1", planned.name) != 2 {
 			t.Errorf("a %s has lost an order", planned.name)
 		}
 	}

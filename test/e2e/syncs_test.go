@@ -34,7 +34,8 @@ func TestAnIsolatedPrimaryShowsNothingThatItHasSynced(t *testing.T) {
 			return err
 		})
 		before := shown[way]
-		if shown[way] = testkit.Must(strconv.Atoi(reply)); shown[way] < before+atLeast {
+		shown[way] = testkit.Must(strconv.Atoi(reply))
+		if shown[way] < before+atLeast {
 			t.Errorf("by %s there were %d notes, and after %d more there are %s", way, before, atLeast, reply)
 		}
 	}

@@ -112,7 +112,8 @@ func TestATenantReachesOnlyItsOwnServices(t *testing.T) {
 		refused(s.mallory, words, "deploy", s.WriteSpec(rig.Quaystall().With(changes)))
 	}
 	var listed []admin.Summary
-	if s.Must(s.mallory.TryJSON(&listed, "list")); len(listed) != 1 || listed[0].Name != own.Name {
+	s.Must(s.mallory.TryJSON(&listed, "list"))
+	if len(listed) != 1 || listed[0].Name != own.Name {
 		t.Errorf("mallory sees %+v", listed)
 	}
 

@@ -43,7 +43,8 @@ func newTwin(t *testing.T) twin {
 func (w twin) start(ownAddress bool) <-chan error {
 	listener := testkit.Must(net.Listen("tcp", "127.77.0.1:0")) // Nobody else takes ports there.
 	args := slices.Concat(w.args, []string{"--peer", listener.Addr().String()})
-	if testkit.Check(w.t, listener.Close()); ownAddress {
+	testkit.Check(w.t, listener.Close())
+	if ownAddress {
 		args = append(args, "--advertise", listener.Addr().String())
 	}
 	cmd := exec.Command(testkit.Must(rig.Binary()), args...)

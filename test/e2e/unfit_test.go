@@ -131,7 +131,8 @@ func TestANodeWhoseNewDiskIsFullWaitsForRoom(t *testing.T) {
 		_ = node.Wait()
 	}()
 	for log.Scan() {
-		if t.Log(log.Text()); strings.Contains(log.Text(), "node-started") {
+		t.Log(log.Text())
+		if strings.Contains(log.Text(), "node-started") {
 			return
 		} else if strings.Contains(log.Text(), "waits for room") {
 			files++

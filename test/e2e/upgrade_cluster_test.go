@@ -95,7 +95,8 @@ func (c mixedCluster) finishUpgrade() {
 	c.install(newProgram())
 	c.expectFormat(version.Oldest)
 	var s upgrade.Status
-	if c.Must(c.TryJSON(&s, "upgrade", "finish")); s.Version != version.Newest || len(s.Unaware) > 0 {
+	c.Must(c.TryJSON(&s, "upgrade", "finish"))
+	if s.Version != version.Newest || len(s.Unaware) > 0 {
 		c.T.Fatalf("the upgrade has not finished: %+v", s)
 	}
 	c.expectFormat(version.Newest)

@@ -36,7 +36,8 @@ func TestQueuedWritesCrossAnUpgradeInEachDirection(t *testing.T) {
 			t.Fatalf("these writes have ended: %+v", ended)
 		}
 		notes := opsNotes(s, "london-1")
-		if slices.Sort(notes); !slices.Equal(notes, sent) {
+		slices.Sort(notes)
+		if !slices.Equal(notes, sent) {
 			t.Fatalf("the app has %v, and was sent %v", notes, sent)
 		}
 	}

@@ -84,7 +84,8 @@ func moveDuringStreams(t *testing.T, spec rig.Spec) {
 	for request, answer := range answers {
 		body, err := io.ReadAll(answer.Body)
 		whole := strings.HasSuffix(string(body), "end\n") || strings.HasSuffix(string(body), "saved\n")
-		if t.Logf("%s: %s, %d lines, whole: %v, error: %v", request, answer.Status, strings.Count(string(body), "\n"), whole, err); err == nil && !whole {
+		t.Logf("%s: %s, %d lines, whole: %v, error: %v", request, answer.Status, strings.Count(string(body), "\n"), whole, err)
+		if err == nil && !whole {
 			t.Errorf("%s was cut short, and ended like a whole answer; the order is in the state %d times", request, tillCount(s, "rome-1", "a"))
 		}
 	}
@@ -101,7 +102,8 @@ func TestAStreamDoesNotLookWholeWhenItsPrimaryLosesTheFlusher(t *testing.T) {
 		answer := tillOpen(s, "paris-1", "POST /progress?wait=20s&name="+name+" HTTP/1.1")
 		c.Must(syscall.Kill(tillFlusher(c, s.Primary()), syscall.SIGKILL))
 		body, err := io.ReadAll(answer.Body)
-		if t.Logf("round %d: %s %q, error: %v", round, answer.Status, body, err); err == nil && tillCount(s, "paris-1", name) == 0 {
+		t.Logf("round %d: %s %q, error: %v", round, answer.Status, body, err)
+		if err == nil && tillCount(s, "paris-1", name) == 0 {
 			t.Fatalf("a write got %s and a whole body, with its last chunk, and is lost", answer.Status)
 		}
 	}

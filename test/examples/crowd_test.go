@@ -79,7 +79,8 @@ func (u *user) add(a app) error {
 	n := newNote(u.random)
 	u.notes = append(u.notes, n)
 	err := a.write(u.browser, n.name, n.text)
-	if n.required = err == nil; err != nil && !errors.Is(err, errInDoubt) {
+	n.required = err == nil
+	if err != nil && !errors.Is(err, errInDoubt) {
 		return fmt.Errorf("write %s: %w", n.name, err)
 	}
 	return nil

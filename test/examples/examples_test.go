@@ -189,7 +189,8 @@ func TestCheckRecommendsAKindOfReaderThatIsTried(t *testing.T) {
 		t.Run(e.name, func(t *testing.T) {
 			t.Parallel()
 			kind := e.recommendedReaders(rig.Up(t, rig.Sites(0, "london")))
-			if t.Logf("it recommends %q", kind); !slices.ContainsFunc(e.trials, func(tr trial) bool { return tr.readers == kind && (tr.local || kind == "none") }) {
+			t.Logf("it recommends %q", kind)
+			if !slices.ContainsFunc(e.trials, func(tr trial) bool { return tr.readers == kind && (tr.local || kind == "none") }) {
 				t.Error("no trial has such readers answer")
 			}
 		})

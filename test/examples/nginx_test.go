@@ -35,7 +35,8 @@ func TestATenantsNginxSendsItsFiles(t *testing.T) {
 			})
 			ask := func(node, method, path string, body []byte, from int) (int, []byte, error) {
 				req := testkit.Must(http.NewRequestWithContext(t.Context(), method, c.Gateway(node)+path, bytes.NewReader(body)))
-				if req.Host = s.Name; from > 0 {
+				req.Host = s.Name
+				if from > 0 {
 					req.Header.Set("Range", fmt.Sprintf("bytes=%d-", from))
 				}
 				answer, err := visitorClient.Do(req)

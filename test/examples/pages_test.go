@@ -81,7 +81,8 @@ func BenchmarkPages(b *testing.B) {
 				p.logIn(b, acrossTheWorld(b, startBare(c, service.Spec))), p.logIn(b, c.Gateway("tokyo-1")),
 			}
 			c.Eventually("the reader in Tokyo to start", func() error {
-				if sides[1].load(); c.Metrics("tokyo-1").Sum("driftwell_reader_served_total") == 0 {
+				sides[1].load()
+				if c.Metrics("tokyo-1").Sum("driftwell_reader_served_total") == 0 {
 					return fmt.Errorf("it has served nothing: %s", c.Run("status", service.Name))
 				}
 				return nil

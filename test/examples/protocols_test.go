@@ -171,7 +171,8 @@ func TestPostgreSQLPassesItsOwnRegressionTests(t *testing.T) {
 				--bindir /usr/local/bin --dlpath /regress --schedule parallel_schedule ||
 				{ inside head -n 200 /regress/regression.diffs; false; }`)
 		_, verdict, passed := strings.Cut(report, " All ")
-		if c.T.Log(strings.TrimRight(verdict, "= \n")); !passed {
+		c.T.Log(strings.TrimRight(verdict, "= \n"))
+		if !passed {
 			c.T.Error(report)
 		}
 	})

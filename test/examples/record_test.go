@@ -52,7 +52,8 @@ func (r *record) run(ctx context.Context, dial func(string) (lists, error), addr
 func (r *record) turn(db lists, address string, writes bool) (err error) {
 	s := sighting{list: rand.N(listCount), isCommit: writes}
 	r.mu.Lock()
-	if s.least = r.longest[s.list]; writes {
+	s.least = r.longest[s.list]
+	if writes {
 		r.pushes++
 		s.values = []int{r.pushes, r.pushes}
 	}
@@ -133,7 +134,8 @@ func (r *record) judge(final [listCount][]int) (v verdict) {
 		} else if s.length < s.least {
 			v.stale++
 		}
-		if *all++; !stands {
+		*all++
+		if !stands {
 			*wrong++
 		}
 	}

@@ -103,8 +103,11 @@ func (v *visitors) run(ctx context.Context, user string, random *rand.Rand) {
 		v.mu.Lock()
 		if !whole {
 			v.lost++
-		} else if v.whole[kind], v.answers = v.whole[kind]+1, v.answers+1; strings.HasSuffix(kind, "order") {
-			v.saved = append(v.saved, name)
+		} else {
+			v.whole[kind], v.answers = v.whole[kind]+1, v.answers+1
+			if strings.HasSuffix(kind, "order") {
+				v.saved = append(v.saved, name)
+			}
 		}
 		v.mu.Unlock()
 	}
@@ -156,7 +159,8 @@ func (v *visitors) visit(ctx context.Context, gateway, kind, user, name string) 
 	defer answer.Body.Close()
 	if code := answer.Header.Get("Driftwell-Error"); code != "" {
 		v.t.Logf("%s, %s: %s", name, kind, code)
-		if v.mu.Lock(); answer.StatusCode == http.StatusServiceUnavailable {
+		v.mu.Lock()
+		if answer.StatusCode == http.StatusServiceUnavailable {
 			v.refused = append(v.refused, name)
 		}
 		v.mu.Unlock()
@@ -194,7 +198,8 @@ func (v *visitors) checkOrders(state string) {
 	v.t.Logf("%d requests were answered, and %d were not", v.answers, v.lost)
 	counts := map[string]int{}
 	for name := range strings.FieldsSeq(state) {
-		if counts[name]++; counts[name] > 1 || name == "hidden" {
+		counts[name]++
+		if counts[name] > 1 || name == "hidden" {
 			v.t.Errorf("the order %q is in the state %d times", name, counts[name])
 		}
 	}

@@ -164,7 +164,8 @@ func (n *counting) run(ctx context.Context, b *browser) {
 			old = n.saved.Load()
 		}
 		if next != "POST /" {
-			if n.reads.Add(1); answer.Header.Get("Driftwell-Served-By") != "london" {
+			n.reads.Add(1)
+			if answer.Header.Get("Driftwell-Served-By") != "london" {
 				n.elsewhere.Add(1)
 			}
 		}

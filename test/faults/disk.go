@@ -46,7 +46,8 @@ var (
 	// RottenStateAtRest does that, or flips bits in the copy's index.
 	RottenStateAtRest = Fault{Name: "rotten-state-at-rest", harm: destroys, occupies: true, sign: signCopyDamaged, bitesOnReturn: true,
 		strike: func(b *Blow) func() {
-			if b.halt(); b.heads() {
+			b.halt()
+			if b.heads() {
 				b.rot(blocksFiles, volume.BlockSize)
 			} else {
 				b.rot(indexFiles, 64)
@@ -106,7 +107,8 @@ func oldDisk(b *Blow) (mend func()) {
 		b.do(b.cluster.SaveDisk)
 		b.saved[b.node] = true
 		b.start()
-		if b.upTo(2 * time.Second); b.survivable() {
+		b.upTo(2 * time.Second)
+		if b.survivable() {
 			b.awaitWrites()
 		}
 	}

@@ -25,7 +25,8 @@ func (n *Nemesis) Storm(faults []Fault) (struck int) {
 func (n *Nemesis) StormAfter(first Fault, faults []Fault) (struck int) {
 	n.cluster.T.Helper()
 	status := n.service.AwaitRedundant()
-	if n.Strike(first, n.aim(&status)).AwaitBite(); n.survivable() {
+	n.Strike(first, n.aim(&status)).AwaitBite()
+	if n.survivable() {
 		n.awaitWrites()
 	}
 	return 1 + n.storm(status, faults)
@@ -38,7 +39,8 @@ func (n *Nemesis) storm(status status.Service, faults []Fault) (struck int) {
 		if !n.allows(fault, node) {
 			continue
 		}
-		if n.Strike(fault, node); !fault.Operation {
+		n.Strike(fault, node)
+		if !fault.Operation {
 			struck++
 		}
 		n.upTo(pick(n, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second, 3 * time.Second}))

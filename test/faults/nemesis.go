@@ -225,7 +225,8 @@ func (n *Nemesis) Settle() {
 	}
 	for _, b := range n.blows {
 		tally := n.tallies[b.fault.Name]
-		if tally.Struck++; b.bit() {
+		tally.Struck++
+		if b.bit() {
 			tally.Bit++
 		}
 		n.tallies[b.fault.Name] = tally

@@ -80,7 +80,8 @@ func TestARebuiltCopyStaysTrusted(t *testing.T) {
 					if time.Now().Before(until) {
 						return syscall.EIO
 					} else if op == crashdisk.Name && strings.HasSuffix(path, "/damaged") {
-						if marks++; marks == 2 && fails {
+						marks++
+						if marks == 2 && fails {
 							until = time.Now().Add(3 * time.Second)
 						}
 					}
@@ -325,7 +326,8 @@ func TestALogThatWasSetAsideGoesOnceNoServiceNeedsIt(t *testing.T) {
 		})
 		c.boot(a)
 		time.Sleep(40 * time.Second)
-		if keepUnreadable(a.disk); len(testkit.Must(wal.SetAside(a.disk, "log"))) == 0 {
+		keepUnreadable(a.disk)
+		if len(testkit.Must(wal.SetAside(a.disk, "log"))) == 0 {
 			t.Fatal("the log is not kept while the member has no other")
 		}
 		c.isolate(a, false)

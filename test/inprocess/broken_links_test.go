@@ -99,7 +99,8 @@ func TestBrokenLinksKeepNoVoteMoving(t *testing.T) {
 						c.separate(c.machines[1], c.machines[other-'a'])
 						time.Sleep(6 * time.Second)
 					}
-					if time.Sleep(30 * time.Second); test.comesAndGoes {
+					time.Sleep(30 * time.Second)
+					if test.comesAndGoes {
 						c.mendLinks()
 					}
 					time.Sleep(20 * time.Second)

@@ -150,7 +150,8 @@ func TestTheLastNodesOfAClusterStopAtOnce(t *testing.T) {
 				}
 				began := time.Now()
 				for _, m := range up {
-					if m.stop(); !c.together {
+					m.stop()
+					if !c.together {
 						<-m.stopped
 					}
 				}

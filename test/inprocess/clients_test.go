@@ -136,9 +136,12 @@ func (c *cluster) bookMany(at *machine, prefix string, count int) (saved []strin
 	for try := 0; len(saved) < count; try++ {
 		if customer := fmt.Sprint(prefix, try); c.tryToBook(at, customer) {
 			saved = append(saved, customer)
-		} else if time.Sleep(time.Second); try > count+8 {
-			s, _ := at.operator.Status(c.t.Context(), serviceName)
-			c.t.Fatalf("STUCK: no write is acknowledged: %s", s.Problem)
+		} else {
+			time.Sleep(time.Second)
+			if try > count+8 {
+				s, _ := at.operator.Status(c.t.Context(), serviceName)
+				c.t.Fatalf("STUCK: no write is acknowledged: %s", s.Problem)
+			}
 		}
 	}
 	return saved

@@ -76,7 +76,8 @@ func deleteBehindAQuorum(t *testing.T, losesPower bool) (left []string) {
 	}
 	for _, m := range quorum {
 		m.oldRecord.Store(nil)
-		if c.isolate(m, false); losesPower {
+		c.isolate(m, false)
+		if losesPower {
 			c.boot(m)
 		}
 	}
@@ -86,7 +87,8 @@ func deleteBehindAQuorum(t *testing.T, losesPower bool) (left []string) {
 	}
 	for _, m := range c.machines {
 		inPlace, aside, err := m.host.Kept()
-		if testkit.Check(t, err); len(inPlace) > 0 {
+		testkit.Check(t, err)
+		if len(inPlace) > 0 {
 			t.Errorf("%s still has %v in place", m.Name, inPlace)
 		}
 		for _, service := range aside {

@@ -87,7 +87,8 @@ func TestTwoGroupsBothStopAndKeepTheirWrites(t *testing.T) {
 				for _, m := range c.machines {
 					if was := other.Member(m.Name); was.Up && was.Role != status.RoleWitness {
 						c.expectSetAside(m, other)
-						if copies++; !warnsOf(s, string(m.Name)+" keeps it in") {
+						copies++
+						if !warnsOf(s, string(m.Name)+" keeps it in") {
 							t.Errorf("no warning tells of the copy at %s: %q", m.Name, s.Warnings)
 						}
 					}
@@ -210,7 +211,8 @@ func returnAfterCompaction(t *testing.T, restored bool) (c *cluster, b *machine,
 	time.Sleep(5 * time.Second)
 	before = c.awaitRedundantAt(a)
 	c.powerOff(b)
-	if c.powerOff(a); restored {
+	c.powerOff(a)
+	if restored {
 		a.disk = snapshot
 	}
 	c.boot(a)
@@ -220,7 +222,8 @@ func returnAfterCompaction(t *testing.T, restored bool) (c *cluster, b *machine,
 	time.Sleep(40 * time.Second)
 	fetches := c.count("fetching")
 	c.boot(b)
-	if time.Sleep(30 * time.Second); c.count("fetching") == fetches {
+	time.Sleep(30 * time.Second)
+	if c.count("fetching") == fetches {
 		t.Fatal("the log has caught it up, so the test shows nothing")
 	}
 	return c, b, before

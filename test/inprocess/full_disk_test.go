@@ -132,7 +132,8 @@ func TestAPrimaryThatFillsUpAfterADrainGoesToANodeWithRoom(t *testing.T) {
 		primary.disk.SetCapacity(primary.disk.Used() + 200<<20)
 		time.Sleep(5 * time.Second)
 		for try := 0; !c.tryToBook(primary, "afterwards"); try++ {
-			if time.Sleep(5 * time.Second); try == 24 {
+			time.Sleep(5 * time.Second)
+			if try == 24 {
 				t.Fatal("writes are refused, though d has room")
 			}
 		}
@@ -174,7 +175,8 @@ func TestAFullPrimarySeeksRoomOnceAndWithinItsSpec(t *testing.T) {
 					c.change(primary, mover.AddCopyAt, "c")
 					c.change(primary, mover.AddCopyAt, "d")
 				}
-				if leave(c.machines[1], 200<<20); tc.witnessFull {
+				leave(c.machines[1], 200<<20)
+				if tc.witnessFull {
 					leave(c.machines[2], 200<<20)
 				}
 				if tc.noneFits {
@@ -183,7 +185,8 @@ func TestAFullPrimarySeeksRoomOnceAndWithinItsSpec(t *testing.T) {
 				time.Sleep(5 * time.Second) // What the nodes said before is stale by then.
 				before := c.count("copy-started")
 				for second := range 90 {
-					if leave(primary, 200<<20); tc.toAndFro && second%15 >= 12 {
+					leave(primary, 200<<20)
+					if tc.toAndFro && second%15 >= 12 {
 						leave(primary, 300<<20)
 					}
 					c.tryToBook(primary, "meanwhile")
@@ -215,11 +218,13 @@ func TestAFullPrimaryThatSleepsBetweenWritesSeeksRoom(t *testing.T) {
 				for _, m := range []*machine{c.machines[1], primary} {
 					m.disk.SetCapacity(m.disk.Used() + 200<<20)
 				}
-				if time.Sleep(time.Minute); c.count("room-sought") > 0 {
+				time.Sleep(time.Minute)
+				if c.count("room-sought") > 0 {
 					t.Error("a service that nobody uses is copied")
 				}
 				for try := 0; !c.tryToBook(primary, "afterwards"); try++ {
-					if time.Sleep(gap); try == 10 {
+					time.Sleep(gap)
+					if try == 10 {
 						t.Fatal("writes are refused, though the witness has room")
 					}
 				}

@@ -45,7 +45,8 @@ func TestACopyPastItsTenantsShareOfTheHeapStopsAndSaysWhy(t *testing.T) {
 func TestTheOperatorsCopiesHaveNoShareOfTheHeap(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c, failures := smallNodeStory(t, "")
-		if c.awaitRedundant(); len(failures) > 0 {
+		c.awaitRedundant()
+		if len(failures) > 0 {
 			t.Errorf("the failures are %q", failures)
 		}
 	})

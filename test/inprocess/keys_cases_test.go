@@ -144,7 +144,8 @@ func TestOneOfTheClaimsOfTheSameMicrosecondWins(t *testing.T) {
 				}
 			})
 		}
-		if racing.Wait(); winners.Load() != 1 {
+		racing.Wait()
+		if winners.Load() != 1 {
 			t.Errorf("%d nodes may found the instance", winners.Load())
 		}
 	})
@@ -255,7 +256,8 @@ func TestADirectoryOnOldDisksFindsEveryInstance(t *testing.T) {
 				k.mustWrite(k.machines[5], "ada")
 				for i, m := range members {
 					k.powerOff(m)
-					if m.disk = old[i]; i >= len(members)-wiped {
+					m.disk = old[i]
+					if i >= len(members)-wiped {
 						m.disk = crashdisk.New(1)
 					}
 				}
@@ -481,7 +483,8 @@ func TestAFounderThatHandsOverStillFinishes(t *testing.T) {
 	onKeys(t, 5, func(t *testing.T, k *keyed) {
 		founder := k.machines[4]
 		founder.host.Health.Set(limping)
-		if time.Sleep(time.Second); !k.write(founder, "ada") {
+		time.Sleep(time.Second)
+		if !k.write(founder, "ada") {
 			t.Error("the write was refused")
 		}
 		k.readEverywhere("ada")
@@ -507,7 +510,8 @@ func TestAFounderFindsOutThatItWasGivenUp(t *testing.T) {
 				}
 			}
 		}()
-		if resume(); !k.write(founder, "ada") {
+		resume()
+		if !k.write(founder, "ada") {
 			t.Error("the founder's gateway still refuses the key")
 		}
 		k.readEverywhere("ada")
@@ -551,7 +555,8 @@ func TestAPendingReleaseReservesItsInstancesUntilItFails(t *testing.T) {
 		watching.Go(func() { awaitReserved(code.Spec.Instances.Max); awaitReserved(0) })
 		next := release.Request{ID: "second", Code: &code}
 		_, err := k.machines[0].operator.Deploy(t.Context(), serviceName, next, func(operator.Progress) {})
-		if watching.Wait(); err == nil {
+		watching.Wait()
+		if err == nil {
 			t.Error("the release did not fail")
 		}
 	})

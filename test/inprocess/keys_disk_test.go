@@ -54,7 +54,8 @@ func TestANewKeyIsMadeWhileOneOfThreeSitesIsDown(t *testing.T) {
 	}
 	onKeys(t, 3, func(t *testing.T, k *keyed) {
 		k.powerOff(k.machines[2])
-		if time.Sleep(time.Minute); !k.write(k.machines[0], "new") {
+		time.Sleep(time.Minute)
+		if !k.write(k.machines[0], "new") {
 			t.Error("the new key was refused")
 		}
 		k.boot(k.machines[2])

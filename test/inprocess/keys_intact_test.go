@@ -114,7 +114,8 @@ func TestNewKeysAreMadeAfterAPowerCutThatAnotherNodeDoesNotSurvive(t *testing.T)
 			k.boot(m)
 		}
 		k.awaitOpen()
-		if time.Sleep(time.Minute); !k.write(k.machines[0], "new") {
+		time.Sleep(time.Minute)
+		if !k.write(k.machines[0], "new") {
 			t.Error("the new key was refused")
 		}
 	})

@@ -53,7 +53,8 @@ func TestAKeyThatIsMadeAsASiteIsLostDoesNotWaitForThatSite(t *testing.T) {
 			onKeys(t, 5, func(t *testing.T, k *keyed) {
 				k.powerOff(k.machines[lost])
 				began := k.now() // The clock is the bubble's.
-				if k.mustWrite(k.machines[4], "ada"); k.now()-began > 20*time.Second {
+				k.mustWrite(k.machines[4], "ada")
+				if k.now()-began > 20*time.Second {
 					t.Errorf("the key waited for %v", k.now()-began)
 				}
 			})
@@ -134,7 +135,8 @@ func TestADirectoryTellsOfADeletionThatHasNotFinished(t *testing.T) {
 	onKeys(t, 3, func(t *testing.T, k *keyed) {
 		b := k.machines[1]
 		expect := func(want bool) {
-			if t.Helper(); b.instances.IsClosed(t.Context(), serviceName) != want {
+			t.Helper()
+			if b.instances.IsClosed(t.Context(), serviceName) != want {
 				t.Errorf("closed is not %v", want)
 			}
 		}

@@ -172,7 +172,8 @@ func TestAKeyIsFreeIfItsUnfinishedFoundingHasLostItsQuorum(t *testing.T) {
 		k.rebootOn(f, crashdisk.New(2))
 		k.split(3, false)
 		k.awaitProven()
-		if time.Sleep(10 * time.Second); k.write(a, "ada") {
+		time.Sleep(10 * time.Second)
+		if k.write(a, "ada") {
 			return
 		}
 		k.recoverAt(e, name)

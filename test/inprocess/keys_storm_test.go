@@ -43,7 +43,8 @@ func (s *keyStorm) race(key string) {
 	for _, i := range s.rng.Perm(len(s.machines))[:1+s.rng.IntN(len(s.machines))] {
 		delay, readsFirst := time.Duration(s.rng.IntN(40))*time.Millisecond, s.rng.IntN(3) == 0
 		s.clients.Go(func() {
-			if time.Sleep(delay); readsFirst {
+			time.Sleep(delay)
+			if readsFirst {
 				_, _ = s.read(s.machines[i], key) // A refusal is no fault.
 			}
 			s.write(s.machines[i], key)

@@ -198,7 +198,8 @@ func TestAWriteAfterTheDeletionOfARecoveredServiceIsKept(t *testing.T) {
 				}
 				u.hear(&recovered)
 				u.keptAt(u.primary)
-				if u.hear(nil); writes {
+				u.hear(nil)
+				if writes {
 					u.expectSalvaged(late)
 				}
 				u.expectKeptUntilPurged(u.primary, u.witness)

@@ -71,7 +71,8 @@ func TestAPrimaryStaysWhileEveryNodeLimps(t *testing.T) {
 		for _, m := range c.machines {
 			m.host.Health.Set(limping)
 		}
-		if time.Sleep(5 * time.Minute); changes() != before {
+		time.Sleep(5 * time.Minute)
+		if changes() != before {
 			t.Errorf("there were %d handovers and copies", changes()-before)
 		}
 	})
@@ -126,7 +127,8 @@ func TestAPrimaryThatLimpsMildlyCrossesNoOcean(t *testing.T) {
 		c.create(awakeSpec(""))
 		primary := c.awaitRedundant()
 		primary.host.Health.Set(limp.Health{Strain: 0.11, Peak: 0.11, Why: "its host stalls it 11% of the time"})
-		if time.Sleep(time.Minute); c.awaitRedundant() != primary {
+		time.Sleep(time.Minute)
+		if c.awaitRedundant() != primary {
 			t.Error("the primary has moved")
 		}
 	})
@@ -152,10 +154,12 @@ func TestAStrainedPrimaryStaysUntilItsClientsHaveWaited(t *testing.T) {
 			}
 			return c.count("handover-started") > 0
 		}
-		if time.Sleep(time.Minute); fleesWithin(15 * time.Second) {
+		time.Sleep(time.Minute)
+		if fleesWithin(15 * time.Second) {
 			t.Fatal("it fled, though no client had waited")
 		}
-		if slow.Store(true); fleesWithin(5 * time.Second) {
+		slow.Store(true)
+		if fleesWithin(5 * time.Second) {
 			t.Fatal("it fled before that had been paid for")
 		}
 		if !fleesWithin(10 * time.Second) {
@@ -176,12 +180,14 @@ func TestAForecastIsAlwaysKnownAndWakesNobody(t *testing.T) {
 		teller, board := c.machines[0], c.machines[1].host.Health
 		teller.host.Health.Set(limp.Health{Forecast: 0.2})
 		for range 30 {
-			if time.Sleep(time.Second); board.Of(teller.Name).Forecast != 0.2 || board.AnyStrained() {
+			time.Sleep(time.Second)
+			if board.Of(teller.Name).Forecast != 0.2 || board.AnyStrained() {
 				t.Fatalf("it has heard %+v, and AnyStrained is %t", board.Of(teller.Name), board.AnyStrained())
 			}
 		}
 		teller.host.Health.Set(limp.Health{Peak: 0.4, Forecast: 0.2})
-		if time.Sleep(time.Second); !board.AnyStrained() {
+		time.Sleep(time.Second)
+		if !board.AnyStrained() {
 			t.Error("the news of strain has waited for the next forecast")
 		}
 	})

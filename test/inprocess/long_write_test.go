@@ -222,7 +222,8 @@ func TestAShutdownDoesNotStartAnAppAgainAfterItsGrace(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		c.isolate(c.backup, false)
 		c.await("another primary", func(s status.Service) bool { return s.Primary.Node == c.backup.Name })
-		if c.shutDown(); graces.Load() != 1 {
+		c.shutDown()
+		if graces.Load() != 1 {
 			t.Errorf("the app was given %d graces", graces.Load())
 		}
 		c.boot(c.primary)

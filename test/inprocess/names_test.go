@@ -55,7 +55,8 @@ func TestANodeRefusesByNameAStateThatWouldExhaustItsMemory(t *testing.T) {
 		}
 
 		backup.memoryBytes.Store(1 << 30)
-		if c.awaitRedundant(); c.count("copy-damaged") > 0 {
+		c.awaitRedundant()
+		if c.count("copy-damaged") > 0 {
 			t.Error("the copy was taken for damaged")
 		}
 	})

@@ -142,7 +142,8 @@ func (c *conn) tryRead(p []byte) (count int, retryAt time.Time, err error) {
 		return 0, now, io.EOF
 	default:
 		count = copy(p, first.data)
-		if first.data = first.data[count:]; len(first.data) == 0 {
+		first.data = first.data[count:]
+		if len(first.data) == 0 {
 			c.inbox = c.inbox[1:]
 		}
 		return count, now, nil

@@ -100,7 +100,8 @@ func (u *upheaval) rearrange(number int) {
 			ctx, cancel := context.WithTimeout(u.t.Context(), 4*time.Minute)
 			defer cancel()
 			err := client.Change(ctx, serviceName, request, func(operator.Progress) {})
-			if u.note(client.Self, "ANSWERED", fmt.Sprint(request, err)); ctx.Err() != nil {
+			u.note(client.Self, "ANSWERED", fmt.Sprint(request, err))
+			if ctx.Err() != nil {
 				u.t.Errorf("%v has not ended: %+v", request, u.status())
 			}
 		})
@@ -126,7 +127,8 @@ func (u *upheaval) rearrange(number int) {
 		defer cancel()
 		u.note(m.Name, "DEPLOY", fmt.Sprint(next.Copies, next.Sites))
 		_, err := client.Deploy(ctx, serviceName, release.Request{ID: fmt.Sprint(number), Code: &release.Code{Spec: next, ImageDigest: "sha256:0"}}, func(operator.Progress) {})
-		if u.note(m.Name, "DEPLOYED", fmt.Sprint(err)); ctx.Err() != nil {
+		u.note(m.Name, "DEPLOYED", fmt.Sprint(err))
+		if ctx.Err() != nil {
 			u.t.Errorf("a deploy has not ended: %+v", u.status())
 		}
 		time.Sleep(2 * time.Second)
@@ -159,7 +161,8 @@ func (u *upheaval) flaw(s status.Service) string {
 			all++
 		}
 		if m.Voter && m.Up && ruin != "lost" && ruin != "unheard" {
-			if voters[n.Site] = true; ruin != "no image" && (m.Role == status.RolePrimary || m.Role == status.RoleBackup) {
+			voters[n.Site] = true
+			if ruin != "no image" && (m.Role == status.RolePrimary || m.Role == status.RoleBackup) {
 				copies[n.Site] = true
 			}
 		}

@@ -282,7 +282,8 @@ type file struct {
 // lookUp is part of a call.
 func (p *process) lookUp(v *volume.View, name string) (volume.Attr, error) {
 	attr, err := v.Lookup(volume.RootInode, name)
-	if p.mount.stats.Lookups++; err == nil {
+	p.mount.stats.Lookups++
+	if err == nil {
 		p.mount.stats.Found++
 	}
 	return attr, err
@@ -394,7 +395,8 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 		takes = 150 * time.Millisecond
 	}
 	r, w := httptest.NewRequest(req.Method, req.URI, req.Body.NewReader()), httptest.NewRecorder()
-	if r.Header = req.Header; p.work(takes) {
+	r.Header = req.Header
+	if p.work(takes) {
 		p.handler.ServeHTTP(w, r)
 	}
 	if !p.work(takes) {
@@ -483,7 +485,8 @@ func (p *process) Stop(ctx context.Context, grace time.Duration) error {
 	if graces := p.graces.Add(1); p.numbersDumps {
 		name = strconv.Itoa(int(graces)%10) + name // The first letter seeds its bytes.
 	}
-	if notify.Sleep(ctx, grace); p.dumpKiB > 0 && p.mount.holds.Load() == 0 {
+	notify.Sleep(ctx, grace)
+	if p.dumpKiB > 0 && p.mount.holds.Load() == 0 {
 		_ = p.store(name, p.dumpKiB) // a fault kills it
 	}
 	return p.Close()

@@ -80,7 +80,8 @@ func TestAStoppedServiceStaysStoppedAndRedundantUntilItIsStarted(t *testing.T) {
 			c.awaitRedundant()
 		}
 		c.change(other, mover.MovePrimary, first.Site)
-		if expectStopped(other); c.count("app-ready") != starts {
+		expectStopped(other)
+		if c.count("app-ready") != starts {
 			t.Error("the app has run meanwhile")
 		}
 

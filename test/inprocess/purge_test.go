@@ -155,7 +155,8 @@ func TestTheDeletionOfASecondGroupDoesNotEraseTheFirst(t *testing.T) {
 		retired := testkit.Must(former[0].operator.Retire(t.Context(), record.ID))
 		c.spread(catalog.Service{ID: record.ID, State: catalog.Deleted, Endings: record.EndingsWith(retired)})
 		for _, m := range present {
-			if c.keptAt(m); m.Name == served.Primary.Node {
+			c.keptAt(m)
+			if m.Name == served.Primary.Node {
 				c.expectSetAside(m, served)
 			}
 		}

@@ -34,7 +34,8 @@ func (c *cluster) readStamp(machines ...*machine) (exchange.Reading, error) {
 	for _, m := range machines {
 		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 		reading, err := m.host.ReadStamp(ctx, record.ID)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return reading, nil
 		}
 		all = errors.Join(all, err)

@@ -216,7 +216,8 @@ func TestARecoveredServiceAcknowledgesNothingOnOneCopyAfterARestart(t *testing.T
 		founder := c.machines[0]
 		c.create(specWith("never", ""))
 		for _, m := range c.machines {
-			if c.powerOff(m); m != founder {
+			c.powerOff(m)
+			if m != founder {
 				m.disk = crashdisk.New(1)
 				m.disk.SetFault(failSome(crashdisk.Write, "/blocks", 0, math.MaxInt))
 			}
@@ -227,7 +228,8 @@ func TestARecoveredServiceAcknowledgesNothingOnOneCopyAfterARestart(t *testing.T
 		c.powerOff(c.machines[1])
 		for range 2 {
 			for range 6 {
-				if time.Sleep(time.Second); c.tryToBook(founder, "early") {
+				time.Sleep(time.Second)
+				if c.tryToBook(founder, "early") {
 					t.Fatalf("a write is acknowledged with one copy: %+v", testkit.Must(founder.operator.Status(t.Context(), serviceName)).Members)
 				}
 			}
@@ -286,7 +288,8 @@ func failSome(kind crashdisk.Op, suffix string, pass, fail int) crashdisk.Fault 
 		if op != kind || !strings.HasSuffix(path, suffix) {
 			return nil
 		}
-		if pass--; pass < 0 && pass >= -fail {
+		pass--
+		if pass < 0 && pass >= -fail {
 			return syscall.EIO
 		}
 		return nil

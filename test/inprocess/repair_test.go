@@ -252,7 +252,8 @@ func TestANodeThatComesAndGoesTakesNoVoteFromASoundOne(t *testing.T) {
 			t.Fatal("it has not been replaced")
 		}
 		c.change(primary, mover.MovePrimary, backup.Site)
-		if time.Sleep(5 * time.Second); votes() {
+		time.Sleep(5 * time.Second)
+		if votes() {
 			t.Error("it has its vote back")
 		}
 	})
@@ -311,7 +312,8 @@ func TestAStaleMirrorTakesNoMemberBackToItsFormerSite(t *testing.T) {
 		c.relocate(c.machines[2], "z")
 		time.Sleep(10 * time.Second)
 		c.change(backup, mover.MovePrimary, backup.Site)
-		if time.Sleep(10 * time.Second); c.count("relocated") != 1 {
+		time.Sleep(10 * time.Second)
+		if c.count("relocated") != 1 {
 			t.Errorf("one move of a node has been recorded %d times", c.count("relocated"))
 		}
 	})
@@ -327,7 +329,8 @@ func TestAPinToASiteThatIsCutOffWaitsUntilItIsNot(t *testing.T) {
 		pinned := c.awaitRedundant()
 		testkit.Must(pinned.operator.Placement(t.Context(), serviceName, placement.Order{Verb: placement.Pin, Site: pinned.Site}))
 		c.sever(c.machines[2], pinned, true)
-		if time.Sleep(110 * time.Second); c.count("handover-started") != 1 {
+		time.Sleep(110 * time.Second)
+		if c.count("handover-started") != 1 {
 			t.Fatalf("there have been %d handovers", c.count("handover-started"))
 		}
 		c.mendLinks()

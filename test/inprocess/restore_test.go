@@ -162,7 +162,8 @@ func cutPowerInRestore(u *undoing, isReached func(*undoing) bool, victim int, re
 	})
 	outcome := u.begin(ctx)
 	testkit.Polling{Every: time.Millisecond, For: time.Minute}.Await(u.t, "the step", func() bool { return isReached(u) })
-	if u.powerOff(u.machines[victim]); victim == 0 {
+	u.powerOff(u.machines[victim])
+	if victim == 0 {
 		endCommand()
 	}
 	if returns {

@@ -49,13 +49,15 @@ func TestAServiceWhoseNameIsTakenKeepsItsData(t *testing.T) {
 			tombstone, _ := c.registry.Service(serviceName)
 			b.purger.Erase(t.Context(), c.leftovers(b).OfDeleted(0, tombstone.ID))
 		}
-		if command(); !kept(func(*catalog.Service) {}) {
+		command()
+		if !kept(func(*catalog.Service) {}) {
 			t.Fatal("the command that deleted an unrelated service has erased the data")
 		}
 		if !kept(func(record *catalog.Service) { record.Ancestors = []id.Incarnation{old.ID.Incarnation} }) {
 			t.Fatal("a node that has only read of a deletion has erased what it had set aside")
 		}
-		if command(); kept(func(*catalog.Service) {}) {
+		command()
+		if kept(func(*catalog.Service) {}) {
 			t.Error("the data has outlived its own deletion")
 		}
 	})

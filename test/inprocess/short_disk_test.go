@@ -17,7 +17,8 @@ func (c *cluster) awaitStore(at *machine, kib, body string) {
 		if code == http.StatusOK {
 			return
 		}
-		if time.Sleep(5 * time.Second); try == 30 {
+		time.Sleep(5 * time.Second)
+		if try == 30 {
 			c.t.Fatalf("the write still gives %d %s", code, answer)
 		}
 	}
@@ -41,11 +42,13 @@ func TestAPrimaryLeavesADiskThatIsAboveTheReserveAndRefusesItsWrites(t *testing.
 				c.mustStore(primary, tc.stateKiB)
 				time.Sleep(2 * time.Minute) // for checkpoints
 				const leftBytes = diskspace.WriteReserveBytes + 600<<10
-				if primary.disk.SetCapacity(primary.disk.Used() + leftBytes); tc.backupIsShort {
+				primary.disk.SetCapacity(primary.disk.Used() + leftBytes)
+				if tc.backupIsShort {
 					backup.disk.SetCapacity(backup.disk.Used() + leftBytes)
 				}
 				c.awaitStore(c.machines[2], "1", tc.body)
-				if time.Sleep(30 * time.Second); c.count("handover-started") != 1 {
+				time.Sleep(30 * time.Second)
+				if c.count("handover-started") != 1 {
 					t.Errorf("there have been %d handovers", c.count("handover-started"))
 				}
 			})
@@ -60,7 +63,8 @@ func TestAnIdlePrimaryLeavesAFullDiskBeforeItsNextWrite(t *testing.T) {
 		primary := c.awaitRedundant()
 		time.Sleep(2 * time.Minute) // until nothing else is due
 		primary.disk.SetCapacity(primary.disk.Used() + 200<<20)
-		if time.Sleep(15 * time.Second); c.count("handover-started") != 1 {
+		time.Sleep(15 * time.Second)
+		if c.count("handover-started") != 1 {
 			t.Fatalf("there have been %d handovers", c.count("handover-started"))
 		}
 		c.book(primary, "afterwards")

@@ -34,7 +34,8 @@ func TestAGroupGivesNoVoteBackToANodeAtAnotherVotersSite(t *testing.T) {
 				c.create(awakeSpec(""))
 				c.awaitRedundant()
 				c.book(primary, "before")
-				if c.powerOff(witness); allCrash {
+				c.powerOff(witness)
+				if allCrash {
 					c.powerOff(primary)
 					c.powerOff(backup)
 					c.boot(primary)
@@ -47,7 +48,8 @@ func TestAGroupGivesNoVoteBackToANodeAtAnotherVotersSite(t *testing.T) {
 					t.Errorf("the status does not say what is wrong with the witness: %+v", m)
 				}
 				c.isolate(backup, true)
-				if time.Sleep(10 * time.Second); c.tryToBook(primary, "at one site") {
+				time.Sleep(10 * time.Second)
+				if c.tryToBook(primary, "at one site") {
 					t.Fatal("a write was acknowledged that only one site has")
 				}
 				c.isolate(backup, false)

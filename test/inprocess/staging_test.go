@@ -51,7 +51,8 @@ func TestACopyIsFitAgainOnceRoomHasBeenMadeForAnImage(t *testing.T) {
 			t.Helper()
 			time.Sleep(10 * time.Second)
 			s, err := primary.operator.Status(t.Context(), serviceName)
-			if testkit.Check(t, err); s.Redundant != want {
+			testkit.Check(t, err)
+			if s.Redundant != want {
 				t.Fatalf("redundant: %v, with the warnings %q", s.Redundant, s.Warnings)
 			}
 		}

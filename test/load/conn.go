@@ -136,7 +136,8 @@ func (p *pool) get(ctx context.Context, host string, deadline time.Time) (*conn,
 		return nil, err
 	}
 	c := &conn{socket: dialled.(stream)}
-	if c.Conn = c.socket; address.Scheme == "https" {
+	c.Conn = c.socket
+	if address.Scheme == "https" {
 		c.Conn = tls.Client(c.socket, &tls.Config{ServerName: host})
 	}
 	c.answers = bufio.NewReader(c.Conn)
@@ -156,7 +157,8 @@ func (p *pool) put(c *conn) {
 	c.idleSince = time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.idle = append(p.idle, c); len(p.idle) > maxIdleConns || c.idleSince.Sub(p.idle[0].idleSince) > idleTimeout {
+	p.idle = append(p.idle, c)
+	if len(p.idle) > maxIdleConns || c.idleSince.Sub(p.idle[0].idleSince) > idleTimeout {
 		_ = p.idle[0].socket.Close()
 		p.idle = p.idle[1:]
 	}

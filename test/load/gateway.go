@@ -83,7 +83,8 @@ func anyHealthy(gateways []*gateway) (pick *gateway) {
 	seen := 0
 	for _, g := range gateways {
 		if g.isHealthy() {
-			if seen++; rand.N(seen) == 0 {
+			seen++
+			if rand.N(seen) == 0 {
 				pick = g
 			}
 		}

@@ -73,7 +73,8 @@ func (l *listener) attend(g *gateway) (s Stream) {
 	l.client.present(header)
 	timeout := time.AfterFunc(l.config.AttemptTimeout, func() { end(errLeft) })
 	f, resp, err := l.openFeed(ctx, g, l.socket, header)
-	if timeout.Stop(); resp != nil {
+	timeout.Stop()
+	if resp != nil {
 		h := resp.Header
 		s.Status, s.Code, s.ServedBy, s.Primary = uint16(resp.StatusCode), h.Get("Driftwell-Error"), h.Get("Driftwell-Served-By"), h.Get("Driftwell-Primary")
 		l.client.adopt(h)

@@ -85,7 +85,8 @@ func TestArrivalsFollowDemand(t *testing.T) {
 		if requests += n; p.write {
 			writes++
 		}
-		if byStall[p.stalls[0]] += n; p.home == east {
+		byStall[p.stalls[0]] += n
+		if p.home == east {
 			fromEast += n
 		}
 	}
@@ -162,7 +163,8 @@ func TestAnImpatientClientAbandonsAnAttemptAndKeepsItsKey(t *testing.T) {
 	keys := make(chan string, 2)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
-		if keys <- r.Header.Get(keyHeader); len(keys) == 1 {
+		keys <- r.Header.Get(keyHeader)
+		if len(keys) == 1 {
 			<-r.Context().Done()
 		}
 	}))

@@ -183,7 +183,8 @@ func (r *Run) inquireOfAll() {
 					o.Traits |= Overdue
 					giveUp()
 				}
-				if r.keep(o.Attempt); !open || !pause(hopeless, closingBackoff) {
+				r.keep(o.Attempt)
+				if !open || !pause(hopeless, closingBackoff) {
 					return nil
 				}
 			}

@@ -203,7 +203,8 @@ func newRecorder(path string, header Header) (*recorder, error) {
 func (r *recorder) add(a Attempt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.part.Attempts = append(r.part.Attempts, a); len(r.part.Attempts) == attemptsPerPart {
+	r.part.Attempts = append(r.part.Attempts, a)
+	if len(r.part.Attempts) == attemptsPerPart {
 		r.parts <- r.part
 		r.part = Record{Attempts: make([]Attempt, 0, attemptsPerPart)}
 	}

@@ -80,7 +80,8 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 	for i, g := range config.Gateways {
 		r.addGateway(newGateway(r.ctx, i, g))
 	}
-	if r.opening, err = r.mark(r.newClient()); err != nil {
+	r.opening, err = r.mark(r.newClient())
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening write: %w", err), r.close(nil, false))
 	}
 	alarm, err := notify.NewAlarm()
@@ -214,7 +215,8 @@ func (r *Run) readBack() ([]Booking, error) {
 		steps.Go(func() error {
 			return r.insist(func() error {
 				o := r.readAlone(r.route(anyOf(r.sites)), ids)
-				if r.keep(o.Attempt); !o.Succeeded() || o.Ticket < closing {
+				r.keep(o.Attempt)
+				if !o.Succeeded() || o.Ticket < closing {
 					return fmt.Errorf("closing read shows ticket %d, not %d: %s", o.Ticket, closing, &o)
 				}
 				return nil
@@ -240,7 +242,8 @@ func (r *Run) awaitConvergence(g *gateway, closing int64) {
 		o := r.readAlone(g, []int64{1})
 		behind := !o.Succeeded() || o.Ticket < closing
 		o.set(Overdue, behind && o.Done > deadline)
-		if r.keep(o.Attempt); !behind || o.Done > deadline || !pause(r.ctx, closingBackoff) {
+		r.keep(o.Attempt)
+		if !behind || o.Done > deadline || !pause(r.ctx, closingBackoff) {
 			return
 		}
 	}

@@ -121,7 +121,8 @@ func (r *Run) openFeed(ctx context.Context, g *gateway, socket bool, header http
 		return nil, nil, err
 	}
 	// A browser says that it expects events, and many other clients do not.
-	if req.Host, req.Header = r.hostFor(header), header; rand.N(2) == 0 {
+	req.Host, req.Header = r.hostFor(header), header
+	if rand.N(2) == 0 {
 		header.Set("Accept", "text/event-stream")
 	}
 	resp, err := streamClient.Do(req)

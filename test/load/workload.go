@@ -83,7 +83,8 @@ func (w *workload) draw(due time.Duration, home *site, write bool) plan {
 	p := plan{due: due, home: home, origin: w.hop(home), write: write, reckless: w.chance(w.mix.Reckless)}
 	p.stalls = []int64{w.stall()}
 	if !write {
-		if p.forged = w.chance(w.mix.Forged); w.chance(w.mix.Boards) {
+		p.forged = w.chance(w.mix.Forged)
+		if w.chance(w.mix.Boards) {
 			for range stallsPerBoard - 1 {
 				p.stalls = append(p.stalls, w.stall())
 			}
@@ -315,7 +316,8 @@ type sample struct {
 func (s *sample) offer(q request) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.offered++; len(s.kept) < sampleSize {
+	s.offered++
+	if len(s.kept) < sampleSize {
 		s.kept = append(s.kept, q)
 	} else if i := rand.N(s.offered); i < sampleSize {
 		s.kept[i] = q

@@ -33,7 +33,8 @@ func (c *centroid) advance(j *judge, at time.Duration, counts []float64, copyTim
 		c.arrivesAt = 0
 		c.moveTo(c.target)
 	}
-	if c.copies = slices.DeleteFunc(c.copies, func(site int) bool { return !slices.Contains(j.up, site) }); len(c.copies) == 0 {
+	c.copies = slices.DeleteFunc(c.copies, func(site int) bool { return !slices.Contains(j.up, site) })
+	if len(c.copies) == 0 {
 		c.copies = []int{j.up[0]}
 	}
 	if c.arrivesAt > 0 || at-c.lookedAt < centroidEvery || c.pull == [3]float64{} {

@@ -84,7 +84,8 @@ func (c *choice) advance(requests, trips []float64, readShare, moveWait float64)
 	}
 	moved := slices.Min(c.least) + moveWait
 	for primary, stayed := range c.least {
-		if c.least[primary] = math.Inf(1); c.holds[primary] {
+		c.least[primary] = math.Inf(1)
+		if c.holds[primary] {
 			c.least[primary] = min(stayed, moved) + trips[primary] + reads
 		}
 	}

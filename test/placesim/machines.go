@@ -232,7 +232,8 @@ func (h *hosted) serve() {
 		_, read := quickest(site, h.ready)
 		o.Requests += n
 		o.Planner += n * (mix.Writes*(trip+commit) + mix.PrimaryReads*max(trip, commit) + mix.CopyReads*read)
-		if o.Writes += n * mix.Writes; h.primary.withheld >= starvedFrom {
+		o.Writes += n * mix.Writes
+		if h.primary.withheld >= starvedFrom {
 			o.StarvedPrimary += n * mix.Writes
 		}
 		if voter.withheld >= starvedFrom {

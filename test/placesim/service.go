@@ -172,7 +172,8 @@ func (s *service) situation() placement.Situation {
 	}
 	s.nodes[s.voter].Votes = true
 	for _, site := range s.dead {
-		if s.nodes[site].Holds = placement.Arriving; sim.at-sim.lostAt[site] >= placement.LostAfter(s.StateBytes) {
+		s.nodes[site].Holds = placement.Arriving
+		if sim.at-sim.lostAt[site] >= placement.LostAfter(s.StateBytes) {
 			s.nodes[site].Holds = placement.Lost
 		}
 	}
@@ -263,7 +264,8 @@ func (s *service) survive() error {
 			s.dead = append(s.dead, site)
 		}
 	}
-	if s.ready = slices.DeleteFunc(s.ready, sim.lost); len(s.ready) == 0 {
+	s.ready = slices.DeleteFunc(s.ready, sim.lost)
+	if len(s.ready) == 0 {
 		return errors.New("every copy was lost before a repair was made")
 	}
 	if sim.lost(s.primary) {

@@ -65,7 +65,8 @@ func playAll(ctx context.Context, chosen []scenario.Scenario, driftwell string) 
 	outcomes, turns := make([]outcome, len(chosen)), make(chan struct{}, *jobs)
 	var wg sync.WaitGroup
 	for i, s := range chosen {
-		if turns <- struct{}{}; ctx.Err() != nil {
+		turns <- struct{}{}
+		if ctx.Err() != nil {
 			outcomes[i] = outcome{name: s.Name, err: ctx.Err()}
 			<-turns
 			continue

@@ -46,14 +46,16 @@ func measure(r *record.Record) figures {
 	for _, a := range r.Attempts {
 		switch {
 		case a.Saved() && !a.Replayed:
-			if f.saved++; lastSaved != 0 {
+			f.saved++
+			if lastSaved != 0 {
 				f.longestStop = max(f.longestStop, a.End-lastSaved)
 			}
 			lastSaved = a.End
 		case a.Kind == record.Write && a.Queued:
 			f.queued++
 		case a.Kind == record.Read && a.View != nil:
-			if f.reads++; a.ServedBy != a.Primary {
+			f.reads++
+			if a.ServedBy != a.Primary {
 				f.readsAtCopies++
 			}
 		case a.Code == "in-doubt":
@@ -82,11 +84,13 @@ func promises(numbers []int) string {
 func play(ctx context.Context, out io.Writer, s scenario.Scenario, setting scenario.Setting) outcome {
 	fmt.Fprintf(out, "=== %s (seed %d): %s\n", s.Name, setting.Seed, s.About)
 	o := outcome{name: s.Name, seed: setting.Seed, broken: map[int]int{}}
-	if setting.Dir, o.err = os.MkdirTemp("", s.Name+"-"); o.err != nil {
+	setting.Dir, o.err = os.MkdirTemp("", s.Name+"-")
+	if o.err != nil {
 		return o
 	}
 	story, err := os.Create(filepath.Join(setting.Dir, "story.txt"))
-	if o.err = err; err != nil {
+	o.err = err
+	if err != nil {
 		return o
 	}
 	defer story.Close()

@@ -42,7 +42,8 @@ type app struct {
 
 func startApp(view *volume.View, rng *rand.Rand) (a *app, err error) {
 	a = &app{view: view, rng: rng}
-	if a.journal, err = a.file(journalFile); err == nil {
+	a.journal, err = a.file(journalFile)
+	if err == nil {
 		a.table, err = a.file("table")
 	}
 	return a, err

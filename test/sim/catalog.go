@@ -63,7 +63,8 @@ func (w *world) loseCatalog(*node) {
 // restoreCatalog puts an old record back, or none. The leader may take a while to notice.
 func (w *world) restoreCatalog(*node) {
 	c := &w.catalog
-	if c.record = nil; len(c.earlier) > 0 && !w.oneIn(3) {
+	c.record = nil
+	if len(c.earlier) > 0 && !w.oneIn(3) {
 		c.record = pick(w, c.earlier...)
 		w.note("old catalog", "%v", c.record)
 	} else {
@@ -162,10 +163,12 @@ func (n *node) inquire() {
 		}
 	}
 	record, goneBack := w.catalog.record, w.catalog.hasGoneBack()
-	if f.CatalogRead = w.catalogUp(); f.CatalogRead {
+	f.CatalogRead = w.catalogUp()
+	if f.CatalogRead {
 		see(record, votersOf(record))
 		f.Ended = w.catalog.ended
-		if f.RecordedVoters = votersOf(record); isLater(n.disk.mirror, record) {
+		f.RecordedVoters = votersOf(record)
+		if isLater(n.disk.mirror, record) {
 			f.RecordedVoters = votersOf(n.disk.mirror)
 		}
 	}

@@ -59,7 +59,8 @@ func (c *chain) erase() error {
 }
 
 func (c *chain) apply(e group.Entry) error {
-	if c.mark = e.Mark; e.Data == nil {
+	c.mark = e.Mark
+	if e.Data == nil {
 		return nil
 	}
 	if wire.NewReader(e.Data).Fixed64() != c.sum {

@@ -44,7 +44,8 @@ func (w *world) die(n *node) {
 		return
 	}
 	w.note("die", "%s", n.name)
-	if n.kill(); w.oneIn(4) {
+	n.kill()
+	if w.oneIn(4) {
 		n.moveAway()
 		w.after(w.outage(), n.boot)
 	} else {

@@ -70,7 +70,8 @@ func (s *scene) expectNoID(n *node) {
 	s.connect(s.witness)
 	s.witness.boot()
 	n.boot()
-	if s.wait(15 * time.Second); n.hasID() {
+	s.wait(15 * time.Second)
+	if n.hasID() {
 		s.t.Fatalf("%s has an ID", n.name)
 	}
 	s.heal()
@@ -94,7 +95,8 @@ func (s *scene) recoverOnAnOldDisk() {
 		s.wait(time.Millisecond)
 	}
 	s.primary.powerOff()
-	if s.wait(time.Second); s.backup.group.Status().MinLog.Index == 0 {
+	s.wait(time.Second)
+	if s.backup.group.Status().MinLog.Index == 0 {
 		s.t.Fatal("the backup is not below a minimum log")
 	}
 }
@@ -310,7 +312,8 @@ func TestAnUnannouncedRestoreOfMemoryCanBringBackAMemo(t *testing.T) {
 	s.restoreMemory()
 	s.connect(s.witness)
 	s.backup.boot()
-	if s.runFor(15 * time.Second); s.err == nil || !strings.Contains(s.err.Error(), "has resumed by its memo") {
+	s.runFor(15 * time.Second)
+	if s.err == nil || !strings.Contains(s.err.Error(), "has resumed by its memo") {
 		t.Errorf("got %v, want the old disk to resume", s.err)
 	}
 }
@@ -338,7 +341,8 @@ func TestAWordIsRefusedForALogBelowItsMinimum(t *testing.T) {
 	for range 10 {
 		_ = s.witness.vouch(s.primary)
 		err := s.backup.vouch(s.primary)
-		if s.wait(time.Second); !errors.Is(err, group.ErrRefused) {
+		s.wait(time.Second)
+		if !errors.Is(err, group.ErrRefused) {
 			t.Errorf("got %v, want a refusal", err)
 		}
 	}
@@ -355,7 +359,8 @@ func TestAWordIsRefusedForAnEmptyLog(t *testing.T) {
 	s.witness.boot()
 	s.wait(time.Second)
 	err := s.backup.vouch(s.primary)
-	if s.wait(group.WordLifetime); !errors.Is(err, group.ErrRefused) || s.backup.hasID() {
+	s.wait(group.WordLifetime)
+	if !errors.Is(err, group.ErrRefused) || s.backup.hasID() {
 		t.Errorf("got %v, want a refusal", err)
 	}
 }
@@ -411,7 +416,8 @@ func TestAProofThatWasOffDuringAWordLetsNoOldDiskIn(t *testing.T) {
 			s.connect(s.witness)
 			s.wait(2 * time.Second)
 			s.stop(s.witness, s.witness.halt)
-			if s.wait(time.Second); c.primaryRestarts {
+			s.wait(time.Second)
+			if c.primaryRestarts {
 				s.primary.powerOff()
 				s.primary.boot()
 			}
@@ -420,7 +426,8 @@ func TestAProofThatWasOffDuringAWordLetsNoOldDiskIn(t *testing.T) {
 			s.writeWithout(s.witness)
 			s.wait(2 * group.WordLifetime)
 			s.backup.powerOff()
-			if s.wait(time.Second); c.witnessReturnsFirst {
+			s.wait(time.Second)
+			if c.witnessReturnsFirst {
 				s.link(s.witness, true, s.primary)
 				s.witness.boot()
 				s.wait(5 * time.Second)
@@ -543,7 +550,8 @@ func TestWritesGoOnAfterCrashesWhileFVotersAreAway(t *testing.T) {
 				s.wait(time.Second)
 				before := s.checker.commit()
 				took := s.until("take writes", func() bool { return s.checker.commit() > before+10 })
-				if s.expect("continued", round*killed); took > 2*time.Second {
+				s.expect("continued", round*killed)
+				if took > 2*time.Second {
 					t.Errorf("f = %d: writes went on %v after %d nodes had restarted", f, took, killed)
 				}
 			}

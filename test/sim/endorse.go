@@ -55,7 +55,8 @@ func (r *gatewayRead) askForClaim(n *node) {
 	if c == nil {
 		return
 	}
-	if r.claims = append(r.claims, claim{c, n.group.Status().Commit}); c.Term < r.elected {
+	r.claims = append(r.claims, claim{c, n.group.Status().Commit})
+	if c.Term < r.elected {
 		r.w.Counts["claim of a deposed leader"]++
 	}
 }
@@ -86,7 +87,8 @@ func (r *gatewayRead) accept(c claim, by string) {
 	case c.commit < r.shown:
 		w.failf("I9: the %s confirmed a read at entry %d that began after a copy had applied %d", by, c.commit, r.shown)
 	}
-	if w.Counts[by+" confirmed"]++; len(c.Configurations) > 1 {
+	w.Counts[by+" confirmed"]++
+	if len(c.Configurations) > 1 {
 		w.Counts[by+" confirmed amid a change"]++
 	}
 }

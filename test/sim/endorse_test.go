@@ -75,7 +75,8 @@ func TestAGatewayNeedsAQuorumInTheLeadersTerm(t *testing.T) {
 	}
 	s.separate([]*node{s.primary}, []*node{s.backup, s.witness})
 	s.until("get a new primary", func() bool { return s.backup.leading != 0 })
-	if s.wait(time.Second); s.primary.group.Claim() == nil {
+	s.wait(time.Second)
+	if s.primary.group.Claim() == nil {
 		t.Fatal("the old leader knows that it is deposed")
 	}
 	if s.confirmsNow(s.primary, s.backup, s.witness) {
@@ -186,7 +187,8 @@ func TestAGatewayCountsNoVoterOfAnotherHistory(t *testing.T) {
 	read, leader := s.beginGatewayRead(), s.leader()
 	twin := s.witness.group.Endorsement()
 	twin.Of.History = before.Of.History
-	if read.endorsements = append(read.endorsements, twin); s.confirms(read, leader) {
+	read.endorsements = append(read.endorsements, twin)
+	if s.confirms(read, leader) {
 		t.Error("a voter that lacks the leader's restart confirms it")
 	}
 	if !s.confirms(read, nil, s.witness) {
@@ -253,7 +255,8 @@ func expectScriptsToFail(t *testing.T, prefix string, clauses map[string]clause)
 			}
 			args := []string{"test", "-overlay", overlay, "-vet=off", "-count=1", "-run", "^" + prefix + c.script, "."}
 			out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput() // It is meant to fail.
-			if t.Logf("%s", out); !bytes.Contains(out, []byte("--- FAIL: "+prefix+c.script)) {
+			t.Logf("%s", out)
+			if !bytes.Contains(out, []byte("--- FAIL: "+prefix+c.script)) {
 				t.Error("the script has not noticed")
 			}
 		})

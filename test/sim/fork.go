@@ -35,7 +35,8 @@ func runFork(config Config) (Result, error) {
 	formers := w.moveAway()
 	if w.err == nil {
 		present := w.historyOf(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(formers, n) }), w)
-		if other.goOnWithOnly(formers); other.err == nil {
+		other.goOnWithOnly(formers)
+		if other.err == nil {
 			w.meet(other, present, w.historyOf(formers, other))
 		}
 		w.err = cmp.Or(w.err, other.err)
@@ -176,7 +177,8 @@ func (w *world) meet(other *world, present, second history) {
 	w.split, w.clients = true, false
 	w.splitMembers = slices.Concat(membersOf(present.configuration), membersOf(second.configuration))
 	for _, n := range present.nodes {
-		if n.paused = true; w.oneIn(3) {
+		n.paused = true
+		if w.oneIn(3) {
 			n.powerOff()
 		}
 		w.network.changed(n)
@@ -211,7 +213,8 @@ func (w *world) meet(other *world, present, second history) {
 			w.failf("the group %v has gone on after the fork", h.configuration)
 			return
 		}
-		if h.keepers = slices.DeleteFunc(h.keepers, h.hasOutrun); len(h.keepers) <= w.f {
+		h.keepers = slices.DeleteFunc(h.keepers, h.hasOutrun)
+		if len(h.keepers) <= w.f {
 			w.failf("the group %v has only %d copies left", h.configuration, len(h.keepers))
 		}
 		for _, n := range h.keepers {

@@ -96,7 +96,8 @@ func (w *world) returnFormerMembers(*node) {
 		case len(n.old) > 0:
 			n.disk = pick(w, n.old...).clone()
 		}
-		if n.disk.former = true; shortLists {
+		n.disk.former = true
+		if shortLists {
 			n.disk.listed = formers
 		}
 		w.note("former member", "%s returns, cut off: %t", n.name, cutOff)

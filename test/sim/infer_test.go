@@ -45,7 +45,8 @@ func TestALeaderConfirmsNoLessThanACopyHasApplied(t *testing.T) {
 	named, applied := s.primary.group.Status().Commit, s.backup.applied
 	confirmed := s.read(s.primary)
 	for range 300 {
-		if s.wait(time.Millisecond); confirmed() && named < applied {
+		s.wait(time.Millisecond)
+		if confirmed() && named < applied {
 			t.Fatalf("a read is confirmed at entry %d, and began after a copy had applied entry %d", named, applied)
 		}
 	}
@@ -63,7 +64,8 @@ func TestAnInferredCommitIsNotAppliedAfterARestart(t *testing.T) {
 	s.backup.whenLeft = s.backup.restart
 	s.backup.step(func(g *group.Group) { g.Leave(s.backup.now()) })
 	s.until("resume", func() bool { return s.Counts["resumed"] == 1 })
-	if s.wait(50 * time.Millisecond); s.backup.group.Summary().Leader != "" {
+	s.wait(50 * time.Millisecond)
+	if s.backup.group.Summary().Leader != "" {
 		t.Fatal("there is a later leader")
 	}
 	if s.backup.applied > known {

@@ -30,10 +30,12 @@ func loseForGood(seed uint64) error {
 	w.form()
 	for episode := 0; episode < 3 && w.err == nil; episode++ {
 		w.storm = true
-		if w.runFor(time.Second + w.upTo(8*time.Second)); w.oneIn(2) {
+		w.runFor(time.Second + w.upTo(8*time.Second))
+		if w.oneIn(2) {
 			w.awaitAChange()
 		}
-		if w.loseMembers(); w.oneIn(2) {
+		w.loseMembers()
+		if w.oneIn(2) {
 			w.runFor(w.upTo(5 * time.Second))
 		}
 		w.storm = false
@@ -44,7 +46,8 @@ func loseForGood(seed uint64) error {
 			w.runFor(time.Second)
 		}
 		w.runUntil("replace its lost members", w.repaired)
-		if w.clients = true; w.err == nil {
+		w.clients = true
+		if w.err == nil {
 			w.heal()
 			w.runUntil("take them back", w.staffed)
 		}
@@ -80,7 +83,8 @@ func (w *world) loseMembers() {
 			w.runFor(w.outage())
 			n.boot()
 		}
-		if n.powerOff(); w.oneIn(2) {
+		n.powerOff()
+		if w.oneIn(2) {
 			w.runFor(w.outage())
 		}
 	}

@@ -56,7 +56,8 @@ func (m *member) later(delay time.Duration, do func()) {
 
 // await calls then once a condition holds.
 func (m *member) await(holds func() bool, then func()) {
-	if m.step(); holds() {
+	m.step()
+	if holds() {
 		then()
 		m.step()
 	} else {
@@ -236,7 +237,8 @@ func (m *member) perform(a lifecycle.Action) {
 func (m *member) leave(clean bool, done func()) {
 	n := m.n
 	left := func() {
-		if m.fail(nil); m.copying != nil {
+		m.fail(nil)
+		if m.copying != nil {
 			n.check(m.close())
 		}
 		m.fetched()
@@ -259,9 +261,12 @@ func (m *member) exit(removed bool) {
 		m.w.note("shut down", "%s", n.name)
 		n.halt()
 		m.w.whileDown(n)
-	} else if n.mark = nil; n.check(m.erase()) {
-		m.w.note("exited", "%s", n.name)
-		n.openMachine()
+	} else {
+		n.mark = nil
+		if n.check(m.erase()) {
+			m.w.note("exited", "%s", n.name)
+			n.openMachine()
+		}
 	}
 }
 
@@ -327,7 +332,8 @@ func (m *member) performAsLeader(l *lifecycle.Leader, a lifecycle.Action) {
 			m.stopPrimary()
 		}
 	case lifecycle.StopPrimary:
-		if m.stopPrimary(); a.Clean {
+		m.stopPrimary()
+		if a.Clean {
 			m.w.note("asleep", "%s", m.n.name)
 		}
 	case lifecycle.ProposeBarrier:
@@ -376,7 +382,8 @@ func (m *member) serve(a *attempt) {
 	deadline := m.w.now + 200*time.Millisecond
 	m.life.Hold(lifecycle.Request)
 	m.await(func() bool { return m.primary != nil || m.w.now >= deadline }, func() {
-		if m.life.Release(lifecycle.Request); m.primary != nil && m.n.group != nil && m.w.now < a.expires {
+		m.life.Release(lifecycle.Request)
+		if m.primary != nil && m.n.group != nil && m.w.now < a.expires {
 			m.n.check(m.primary.serve(a))
 		}
 	})

@@ -160,7 +160,8 @@ func (n *node) boot() {
 	var err error
 	options := walOptions(w.rng.Uint32())
 	options.Memos = n.memoFile()
-	if n.wal, err = wal.Open(n.disk, walDir, options); !n.check(err) {
+	n.wal, err = wal.Open(n.disk, walDir, options)
+	if !n.check(err) {
 		return
 	}
 	w.checker.synced(n)
@@ -186,7 +187,8 @@ func (n *node) openMachine() bool {
 // of what is there, so the last checkpoint stands until a later attempt has looked.
 func (n *node) opened(mark []byte, err error) bool {
 	if err == nil {
-		if n.mark = mark; mark != nil {
+		n.mark = mark
+		if mark != nil {
 			n.w.checker.checkDurable(n, markIndex(mark))
 		}
 	}
@@ -195,7 +197,8 @@ func (n *node) opened(mark []byte, err error) bool {
 
 // restart replaces the Group and the machine, but not the process.
 func (n *node) restart() {
-	if n.drop(); n.openMachine() {
+	n.drop()
+	if n.openMachine() {
 		n.start()
 	}
 }
@@ -315,10 +318,12 @@ func (n *node) step(input func(*group.Group)) {
 	if g == nil {
 		return
 	}
-	if input(g); n.group != g || !n.check(g.Err()) {
+	input(g)
+	if n.group != g || !n.check(g.Err()) {
 		return
 	}
-	if n.w.checker.observe(n); n.member != nil {
+	n.w.checker.observe(n)
+	if n.member != nil {
 		n.member.observe(g.Summary())
 	}
 	n.w.network.send(n, g.Outbox())
@@ -364,7 +369,8 @@ func (n *node) scheduleSync() {
 	}
 	n.syncing = true
 	n.later(n.diskDelay(), func() {
-		if n.syncing = false; n.w.Bug != SkipsSyncs || !n.w.formed {
+		n.syncing = false
+		if n.w.Bug != SkipsSyncs || !n.w.formed {
 			if !n.check(n.wal.Sync()) {
 				return
 			}
@@ -386,7 +392,8 @@ func (n *node) tidy() {
 	}
 	s := n.group.Summary()
 	if (n.mark != nil || n.disk.rotten) && (s.Removed || s.Kind == group.Witness) {
-		if n.mark = nil; !n.check(n.machine.erase()) {
+		n.mark = nil
+		if !n.check(n.machine.erase()) {
 			return
 		}
 	}

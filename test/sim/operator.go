@@ -76,7 +76,8 @@ func (w *world) change(leader *node, c group.Change) (refused bool) {
 		before := g.Status().Last
 		_, err := g.Change(leader.now(), c)
 		refused = err != nil
-		if w.expectRefusal(err); g.Status().Last != before {
+		w.expectRefusal(err)
+		if g.Status().Last != before {
 			w.note("change", "%s proposes %+v", leader.name, c)
 		}
 	})

@@ -106,7 +106,8 @@ func TestAFailoverGoesToTheNearCopyThoughItHasLentItsVote(t *testing.T) {
 		s.network.link(n, s.backup).delay, s.network.link(s.backup, n).delay = ocean, ocean
 	}
 	s.primary.powerOff()
-	if s.until("fail over", func() bool { return near.leading != 0 || s.backup.leading != 0 }); near.leading == 0 {
+	s.until("fail over", func() bool { return near.leading != 0 || s.backup.leading != 0 })
+	if near.leading == 0 {
 		t.Error("the far copy is the primary")
 	}
 }

@@ -104,7 +104,8 @@ func TestBugsPlantedInTheProductAreFound(t *testing.T) {
 			out, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-v", "-run", "^TestABreachIsFound$", ".",
 				"-want", m.want, fmt.Sprint("-suspicious=", m.suspicious), fmt.Sprint("-long-work=", m.longWork),
 				fmt.Sprint("-seed=", *firstSeed)).CombinedOutput()
-			if t.Logf("%s", out); err != nil {
+			t.Logf("%s", out)
+			if err != nil {
 				t.Error(err)
 			}
 		})

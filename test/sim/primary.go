@@ -72,7 +72,8 @@ func newPrimary(r *replica) (*primary, error) {
 	p.judge, p.streams = visibility.New(p.rules), map[*streamedWrite]bool{}
 	options := r.w.service.ledgerOptions
 	options.Random = noise{r.rng}
-	if p.ledger, err = ledger.Open(head, options); err != nil {
+	p.ledger, err = ledger.Open(head, options)
+	if err != nil {
 		return nil, err
 	}
 	p.app, err = startApp(head, r.rng)
@@ -166,7 +167,8 @@ func (p *primary) take(a *attempt, step commit.Step) error {
 }
 
 func (p *primary) lookUp(a *attempt) (err error) {
-	if a.found, err = p.ledger.Lookup(a.key); err != nil {
+	a.found, err = p.ledger.Lookup(a.key)
+	if err != nil {
 		return err
 	}
 	if a.found.State == ledger.Absent && p.ledger.Full() {
@@ -256,7 +258,8 @@ func (p *primary) seal(judged watchedCut) error {
 		p.outbox = append(p.outbox, entry.Entry{Kind: entry.Part, Payload: part, Moment: entry.Moment{Quiet: last && quiet}}.Encode())
 		return nil
 	})
-	if p.outbox = append(p.outbox, nil); p.r.encoder.Stats().Fallbacks > 0 {
+	p.outbox = append(p.outbox, nil)
+	if p.r.encoder.Stats().Fallbacks > 0 {
 		p.w.failf("%s made a delta that does not decode", p.n.name)
 	}
 	return err
@@ -265,7 +268,8 @@ func (p *primary) seal(judged watchedCut) error {
 // ship proposes one entry. It dawdles before the next, so that faults find cuts half sent.
 func (p *primary) ship() error {
 	data := p.outbox[0]
-	if p.outbox = p.outbox[1:]; len(p.outbox) > 0 && p.outbox[0] == nil {
+	p.outbox = p.outbox[1:]
+	if len(p.outbox) > 0 && p.outbox[0] == nil {
 		p.outbox = p.outbox[1:]
 		p.pipeline.Shipped(p.now())
 	}

@@ -85,7 +85,8 @@ func (c *checker) survivors(list []remains) (_ []remains, spare int) {
 func (c *checker) checkReach(n *node) {
 	// Entries that are dropped may be gone before the next sync.
 	log, d := n.log(), &c.record(n).log
-	if d.base = log.First() - 1; log.Last() < d.through {
+	d.base = log.First() - 1
+	if log.Last() < d.through {
 		d.through, d.tail = log.Last(), nil
 	}
 	if !c.w.formed {

@@ -123,7 +123,8 @@ func (r *replica) apply(committed group.Entry) error {
 	r.plan = r.follower.Plan()
 	switch m := r.n.member; {
 	case e.Kind == entry.Part, e.Kind == entry.Report:
-		if m.life.Use(1); r.primary != nil {
+		m.life.Use(1)
+		if r.primary != nil {
 			r.primary.commit(r.follower.Version())
 		}
 	case e.Kind == entry.Barrier && committed.Data != nil && m.leader != nil:
@@ -133,7 +134,8 @@ func (r *replica) apply(committed group.Entry) error {
 }
 
 func (r *replica) startPrimary() (err error) {
-	if r.follower.Lead(); r.rng.IntN(4) == 0 {
+	r.follower.Lead()
+	if r.rng.IntN(4) == 0 {
 		err = r.encoder.BuildIndex(context.Background())
 	}
 	var p *primary
@@ -147,7 +149,8 @@ func (r *replica) startPrimary() (err error) {
 }
 
 func (r *replica) stopPrimary() {
-	if r.primary = nil; r.n.member == nil {
+	r.primary = nil
+	if r.n.member == nil {
 		return // its process has ended
 	}
 	if r.follower.MidCut() {
@@ -223,7 +226,8 @@ func (r *replica) copyFrom(source machine) (mark []byte, err error) {
 	sender.life.Hold(lifecycle.Operation)
 	sender.later(time.Second, func() { sender.life.Release(lifecycle.Operation) })
 	from := sender.volume
-	if sender.step(); !sender.life.Settled() {
+	sender.step()
+	if !sender.life.Settled() {
 		return nil, nil // it is opening its copy
 	} else if from == nil {
 		return nil, errSourceFailed

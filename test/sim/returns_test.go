@@ -56,11 +56,13 @@ func TestARebootedVoterReturnsWhileAnotherIsLostAsItReturns(t *testing.T) {
 			s := newNearScene(t, 2)
 			old := s.witness.disk.clone()
 			s.loseAsItReturns()
-			if s.witness.powerOff(); oldDisk {
+			s.witness.powerOff()
+			if oldDisk {
 				s.witness.disk, s.witness.harmed = old, true
 			}
 			s.witness.boot()
-			if s.wait(30 * time.Second); !s.witness.hasID() {
+			s.wait(30 * time.Second)
+			if !s.witness.hasID() {
 				t.Fatal("it has no ID, though the group has a leader")
 			}
 			s.primary.powerOff()

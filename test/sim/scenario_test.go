@@ -71,7 +71,8 @@ func (s *scene) change(c group.Change) {
 
 func (s *scene) wait(d time.Duration) {
 	s.t.Helper()
-	if s.runFor(d); s.err != nil {
+	s.runFor(d)
+	if s.err != nil {
 		s.t.Fatal(s.err)
 	}
 }
@@ -106,7 +107,8 @@ func (s *scene) expectPrimary(n *node, fixed time.Duration, trips int) {
 func (s *scene) expectWrites() {
 	s.t.Helper()
 	before := s.checker.commit()
-	if s.wait(time.Second); s.checker.commit() < before+10 {
+	s.wait(time.Second)
+	if s.checker.commit() < before+10 {
 		s.t.Error("writes have stopped")
 	}
 }
@@ -271,13 +273,15 @@ func TestALeaseAnswersReadsAndIsNotRenewedWithoutThem(t *testing.T) {
 	s := newScene(t, 1)
 	for range 200 {
 		s.primary.step(func(g *group.Group) { g.WantConfirmation(s.primary.now()) })
-		if s.wait(10 * time.Millisecond); s.checker.record(s.primary).lease.until <= s.primary.now() {
+		s.wait(10 * time.Millisecond)
+		if s.checker.record(s.primary).lease.until <= s.primary.now() {
 			t.Fatal("there is a gap between leases")
 		}
 	}
 	s.clients = false
 	s.until("fall silent", func() bool { return s.converged() && s.asleep() })
-	if s.wait(time.Second); s.checker.record(s.primary).lease.until > s.primary.now() {
+	s.wait(time.Second)
+	if s.checker.record(s.primary).lease.until > s.primary.now() {
 		t.Error("an idle leader holds a lease")
 	}
 }

@@ -76,7 +76,8 @@ func (s *service) arrive() {
 		if w.oneIn(8) {
 			r.takes = time.Second
 		}
-		if r.large = r.write && w.storm && s.uploads > 0 && w.oneIn(15); r.large {
+		r.large = r.write && w.storm && s.uploads > 0 && w.oneIn(15)
+		if r.large {
 			s.uploads--
 		}
 		if !r.write {
@@ -216,7 +217,8 @@ func (s *service) audit() {
 		}
 		holder := s.w.byName[m.Node].member
 		holder.life.Hold(lifecycle.Inspection)
-		if holder.step(); !s.w.runUntil("open its copies", holder.life.Settled) {
+		holder.step()
+		if !s.w.runUntil("open its copies", holder.life.Settled) {
 			return
 		}
 		view := holder.volume.View()

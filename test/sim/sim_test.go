@@ -78,7 +78,8 @@ func runSeeds(t *testing.T, config Config, first, size uint64, counts map[string
 	for seed := first; seed < first+size; seed++ {
 		runs.Go(func() error {
 			config := config
-			if config.Seed = seed; *trace {
+			config.Seed = seed
+			if *trace {
 				config.Trace = os.Stdout
 			}
 			result, err := Run(config)

@@ -29,7 +29,8 @@ func (n *node) scheduleTask() {
 		}
 		n.mark = nil
 		n.whenReady(task, func() {
-			if n.mark = nil; n.check(n.machine.close()) {
+			n.mark = nil
+			if n.check(n.machine.close()) {
 				n.fetchLater(task.Sources, 2*time.Second)
 			}
 		})
@@ -115,7 +116,8 @@ func (n *node) fetch(g *group.Group, sources []id.Node) {
 		}
 	}
 	if n.mark != nil || n.check(n.machine.close()) {
-		if n.busy = false; n.member != nil {
+		n.busy = false
+		if n.member != nil {
 			n.member.fetched()
 		}
 		g.Fetched(n.now(), n.mark)

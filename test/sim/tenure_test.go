@@ -87,7 +87,8 @@ func TestAVoterThatWasALearnerLetsNoOriginalIn(t *testing.T) {
 	s.backup.comeHome()
 	s.connect(fourth)
 	s.backup.boot()
-	if s.wait(15 * time.Second); s.backup.hasID() {
+	s.wait(15 * time.Second)
+	if s.backup.hasID() {
 		t.Error("the original has an ID")
 	}
 }
@@ -105,7 +106,8 @@ func TestTwoKilledVotersThatMissedARestartResumeBesideOneThatRuns(t *testing.T) 
 		s.bounce(n)
 		s.expectWritesAgain()
 	}
-	if s.wait(time.Second); s.checker.configuration.Restarts.Count == restarts {
+	s.wait(time.Second)
+	if s.checker.configuration.Restarts.Count == restarts {
 		t.Fatal("there has been no restart, so the test shows nothing")
 	}
 	for i := range killed {
@@ -126,14 +128,16 @@ func TestAWordIsRefusedForADiskThatHasChangedMachines(t *testing.T) {
 		s.bounce(s.backup)
 		s.wait(2 * time.Second)
 		s.witness.kill()
-		if s.backup.powerOff(); moves {
+		s.backup.powerOff()
+		if moves {
 			s.backup.serial = 2
 		}
 		s.wait(time.Second)
 		s.backup.boot()
 		s.wait(time.Second)
 		err := s.backup.vouch(s.witness)
-		if s.wait(group.WordLifetime); errors.Is(err, group.ErrRefused) != moves || s.backup.hasID() == moves {
+		s.wait(group.WordLifetime)
+		if errors.Is(err, group.ErrRefused) != moves || s.backup.hasID() == moves {
 			t.Errorf("if it is %t that the disk has moved, the answer is: %v", moves, err)
 		}
 	}

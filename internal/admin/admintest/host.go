@@ -100,7 +100,8 @@ func (h *Host) Deploy(ctx context.Context, _ string, request release.Request, _ 
 	h.Edit(func(s *State) {
 		var granted release.Release
 		s.History, granted, err = s.History.Begin(request, time.Now())
-		if s.primaryLost = s.LosesPrimary; s.primaryLost {
+		s.primaryLost = s.LosesPrimary
+		if s.primaryLost {
 			err = operator.ErrUnsettled
 			return
 		}

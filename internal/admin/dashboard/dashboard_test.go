@@ -48,13 +48,15 @@ func demand(rank int) admin.Traffic {
 }
 
 func (f *fleet) Overview(_ context.Context, of admin.Selection) (view admin.Overview, _ error) {
-	if f.asked.Add(1); f.lost.Load() {
+	f.asked.Add(1)
+	if f.lost.Load() {
 		return view, &admin.Error{Code: admin.Unavailable, Message: "no node of the cluster answers"}
 	}
 	view = admin.Overview{Services: []admin.ServiceOverview{}, Traffic: demand(0), Copies: []placement.Permit{{From: site(0), To: site(2)}}}
 	for i := range fleetServices {
 		if name := fmt.Sprintf("shop-%d", i); strings.Contains(name, of.Search) && (of.Service == "" || of.Service == name) {
-			if view.Selected++; view.Selected <= admin.MaxOverviewServices {
+			view.Selected++
+			if view.Selected <= admin.MaxOverviewServices {
 				view.Services = append(view.Services, admin.ServiceOverview{
 					Name: name, State: catalog.Ready, Primary: status.Place{Site: site(i % fleetSites)}, Members: 3, Traffic: demand(i + 4),
 				})

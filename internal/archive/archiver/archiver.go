@@ -183,14 +183,16 @@ func (a *Archiver) Released(current release.Release) {
 // Lead says whether the member leads. One that has ceased to still ships what committed while it did, since
 // its successor's log may begin later.
 func (a *Archiver) Lead(leading bool) {
-	if a.NoteName(); !leading {
+	a.NoteName()
+	if !leading {
 		a.awaitsName.Store(false)
 		a.held.Swap(nil).close()
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.isEmpty = a.isEmpty && leading
-	if a.leading, a.wantsRound = leading, true; leading {
+	a.leading, a.wantsRound = leading, true
+	if leading {
 		a.term, a.ledSince = a.term+1, a.cfg.Clock()
 		a.last = outcome{incomplete: true}
 		a.owe()

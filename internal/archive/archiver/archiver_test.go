@@ -102,7 +102,8 @@ func TestNothingIsStoredBeforeTheDeployHasSucceededNorWhileIdle(t *testing.T) {
 	failed := r.member()
 	failed.Lead(true)
 	r.writes(2)
-	if failed.Stop(); len(r.objects("*/*")) > 0 {
+	failed.Stop()
+	if len(r.objects("*/*")) > 0 {
 		t.Fatalf("a deploy that failed has left %v", r.objects("*/*"))
 	}
 	r.record.State = catalog.Ready
@@ -114,7 +115,8 @@ func TestNothingIsStoredBeforeTheDeployHasSucceededNorWhileIdle(t *testing.T) {
 		r.wall.Add(int64(time.Hour))
 		a.Tick(true)
 	}
-	if a.Stop(); r.store.uploads.Load() != before {
+	a.Stop()
+	if r.store.uploads.Load() != before {
 		t.Error("an idle service has uploaded something")
 	}
 }
@@ -248,7 +250,8 @@ func TestAClockThatStepsHidesAndPrunesNothing(t *testing.T) {
 	moments := r.shipped(a)
 	var doubtful []moment
 	for _, step := range []time.Duration{year, -year, -year, year} {
-		if r.wall.Add(int64(step)); step < 0 { // By their own times, the next writes came before this moment.
+		r.wall.Add(int64(step))
+		if step < 0 { // By their own times, the next writes came before this moment.
 			last := &moments[len(moments)-1]
 			doubtful = append(doubtful, *last)
 			last.at = last.at.Add(-time.Microsecond) // the time of the cut itself
@@ -287,7 +290,8 @@ func TestPruningKeepsEveryMomentSinceKeepAgo(t *testing.T) {
 	r.expectFailure(ancient[0], archive.ErrNotArchived, "begins at")
 	r.expectFailure(old[0], archive.ErrNotArchived, "begins at")
 	images := testkit.Must(filepath.Glob(filepath.Join(r.dir, "*/images/*")))
-	if r.expectBases(2); len(r.objects("segments/*")) != 2 || len(images) != 1 {
+	r.expectBases(2)
+	if len(r.objects("segments/*")) != 2 || len(images) != 1 {
 		t.Errorf("these are left: %v and %v", r.objects("*/*"), images)
 	}
 }

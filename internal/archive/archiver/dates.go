@@ -47,7 +47,8 @@ func (a *Archiver) Applied(p archive.Point) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.version = max(a.version, p.Version)
-	if a.applied, a.dates.undated = p.Index, p; a.leading {
+	a.applied, a.dates.undated = p.Index, p
+	if a.leading {
 		a.owe()
 	}
 	switch isCut := !p.Time.IsZero(); {
@@ -63,7 +64,8 @@ func (a *Archiver) Applied(p archive.Point) {
 // Retired stands in for [Archiver.Applied] from the group's tombstone on. No later entry is shipped: a cut that was
 // on its way has a stamp, but takes no effect.
 func (a *Archiver) Retired(index id.Index) {
-	if a.retiredAt.CompareAndSwap(0, uint64(index)); a.retiredAt.Load() == uint64(index) {
+	a.retiredAt.CompareAndSwap(0, uint64(index))
+	if a.retiredAt.Load() == uint64(index) {
 		a.Applied(archive.Point{Index: index})
 	}
 }
@@ -80,7 +82,8 @@ func (a *Archiver) takeOver() {
 // addPoint needs mu.
 func (a *Archiver) addPoint(p dated) {
 	d, limit := &a.dates, maxFollowersPoints
-	if d.undated, d.owesTakeover = (archive.Point{}), false; !a.enabled() {
+	d.undated, d.owesTakeover = (archive.Point{}), false
+	if !a.enabled() {
 		return
 	}
 	if a.leading || a.owes() {
@@ -144,7 +147,8 @@ func (a *Archiver) labelsOf(entries []group.Entry) (l labels) {
 			previous = l.points[len(l.points)-1].Version
 		}
 		misleads := p.source == whileFollowing && entries[p.Index-first.Index].Term == last.Term
-		if l.hasCut = l.hasCut || p.source != onTakeover; misleads && p.Version < previous+2 {
+		l.hasCut = l.hasCut || p.source != onTakeover
+		if misleads && p.Version < previous+2 {
 			l.thinned = true
 		} else {
 			l.points = append(l.points, p.Point)

@@ -59,7 +59,8 @@ func (a *Archiver) shipDeparture(d *departure) error {
 	}
 	s := &shipment{Archiver: a, ctx: a.ctx, timeline: in.Timeline(a.cfg.Service, restarts), declared: last}
 	s.keep = a.cfg.Stores.KeepOf(a.cfg.Tenant, last.Spec.Archive)
-	if s.End, err = s.timeline.End(a.ctx); err != nil || s.Through == 0 || s.Through >= d.through || s.IsRemoved {
+	s.End, err = s.timeline.End(a.ctx)
+	if err != nil || s.Through == 0 || s.Through >= d.through || s.IsRemoved {
 		return err
 	}
 	served, err := s.servedSinceBase(last.Number)
@@ -69,7 +70,8 @@ func (a *Archiver) shipDeparture(d *departure) error {
 	if hadLeft, err := s.hasLeftDuring(served); err != nil || hadLeft {
 		return err
 	}
-	if s.beginning, err = s.timeline.Beginning(a.ctx); err != nil {
+	s.beginning, err = s.timeline.Beginning(a.ctx)
+	if err != nil {
 		return err
 	}
 	if err := s.storeReleases(d.releases); err != nil {

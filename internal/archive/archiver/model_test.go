@@ -26,7 +26,8 @@ type model struct {
 }
 
 func (m *model) note(moments ...moment) {
-	if m.moments = append(m.moments, moments...); m.hasStamps() {
+	m.moments = append(m.moments, moments...)
+	if m.hasStamps() {
 		m.proven = append(m.proven, moments...)
 	}
 }

@@ -27,7 +27,8 @@ func (a *Archiver) NoteName() {
 	if !a.awaitsName.Swap(false) {
 		return
 	}
-	if a.namedAt, a.isEmpty = now, true; a.leading && a.enabled() {
+	a.namedAt, a.isEmpty = now, true
+	if a.leading && a.enabled() {
 		a.rounds.Raise()
 	}
 }

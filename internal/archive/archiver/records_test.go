@@ -94,7 +94,8 @@ func TestAFullStoreCanBeErased(t *testing.T) {
 	r := restoredTwice(t)
 	r.stopAll()
 	r.store.fill()
-	if r.must(r.archive.Erase(t.Context(), archive.OwnerOf(r.record))); len(testkit.Must(os.ReadDir(r.dir))) > 0 {
+	r.must(r.archive.Erase(t.Context(), archive.OwnerOf(r.record)))
+	if len(testkit.Must(os.ReadDir(r.dir))) > 0 {
 		t.Errorf("the store still has %v, or an image", r.objects("*/*"))
 	}
 }
@@ -147,7 +148,8 @@ func TestAnotherHistoryIsNotAddedToATimeline(t *testing.T) {
 	other.Data = r.log[stored-1].Data
 	r.log[stored] = other
 	before := r.objects("segments/*")
-	if r.lead(); !slices.Equal(r.objects("segments/*"), before) {
+	r.lead()
+	if !slices.Equal(r.objects("segments/*"), before) {
 		t.Errorf("the segments %v have become %v", before, r.objects("segments/*"))
 	}
 }
@@ -300,7 +302,8 @@ func TestALeaderWithoutTheClustersStoreSaysSo(t *testing.T) {
 	r := newRig(t)
 	a := r.member()
 	a.cfg.Stores.Cluster = nil
-	if r.elect(a); a.Status() != nil {
+	r.elect(a)
+	if a.Status() != nil {
 		t.Fatalf("in a cluster without a store, the status is %+v", a.Status())
 	}
 	a.cfg.Stores.IsExpected.Store(true)

@@ -111,7 +111,8 @@ func (s *shipment) storeRelease(r release.Release) error {
 // storeReleaseAgain follows a base, after which no restore may need an earlier object.
 func (s *shipment) storeReleaseAgain(withImage bool) {
 	s.knowsBeginning, s.mendsBeginning = false, true
-	if s.stored = min(s.stored, s.declared.Number-1); withImage {
+	s.stored = min(s.stored, s.declared.Number-1)
+	if withImage {
 		s.wantImage(wantedImage{digest: s.declared.ImageDigest, anew: true})
 	}
 }
@@ -125,7 +126,8 @@ func (s *shipment) wantImage(image wantedImage) {
 // recheckImage looks again for an image that was found in the store, in case a pruner has not announced its removal.
 func (s *shipment) recheckImage(hurried bool) {
 	if isDue := s.cfg.Clock() >= s.recheckAt; s.recheckAt != 0 && (isDue || hurried) {
-		if s.wantImage(wantedImage{digest: s.declared.ImageDigest}); isDue {
+		s.wantImage(wantedImage{digest: s.declared.ImageDigest})
+		if isDue {
 			s.recheckAt = 0
 		}
 	}
@@ -149,7 +151,8 @@ func (s *shipment) shipImage() {
 		}
 		if has, err := in.HasImage(ctx, image.digest); err != nil || has && !image.anew {
 			return func() {
-				if forget(); image.isFirstUse {
+				forget()
+				if image.isFirstUse {
 					s.recheckAt = s.cfg.Clock() + archive.RemovalTime
 				}
 			}, err
@@ -157,7 +160,8 @@ func (s *shipment) shipImage() {
 		bytes, err := in.SaveImage(ctx, image.digest, func(w io.Writer) error {
 			return s.cfg.WriteImage(ctx, image.digest, w)
 		})
-		if s.uploadedBytes.Add(bytes); errors.Is(err, ErrNoImage) && !isCurrent {
+		s.uploadedBytes.Add(bytes)
+		if errors.Is(err, ErrNoImage) && !isCurrent {
 			return func() { forget(); s.noteLostImage(image, err) }, nil
 		}
 		return forget, err
@@ -165,7 +169,8 @@ func (s *shipment) shipImage() {
 }
 
 func (s *shipment) noteLostImage(image wantedImage, why error) {
-	if image.failures++; image.failures < maxImageFailures {
+	image.failures++
+	if image.failures < maxImageFailures {
 		s.images = slices.Insert(s.images, 0, image)
 		return
 	}

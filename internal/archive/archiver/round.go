@@ -124,7 +124,8 @@ func (a *Archiver) round() {
 			return r.Number <= a.shipment.stored
 		})
 	}
-	if a.shipped = max(a.shipped, shipped); shipped >= t.through || !isReady {
+	a.shipped = max(a.shipped, shipped)
+	if shipped >= t.through || !isReady {
 		a.owedSince = a.begunAt
 	}
 	a.dates.points = slices.DeleteFunc(a.dates.points, func(p dated) bool { return p.Index <= a.shipped })

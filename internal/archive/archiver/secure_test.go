@@ -64,7 +64,8 @@ func TestABaseIsReadOnceHoweverManyCallsThatTakes(t *testing.T) {
 	}
 	r.shipped(a)
 	goOn()
-	if r.must(a.Secure(t.Context())); reads.Load() != 1 {
+	r.must(a.Secure(t.Context()))
+	if reads.Load() != 1 {
 		t.Errorf("the base was read %d times", reads.Load())
 	}
 }
@@ -89,7 +90,8 @@ func TestAFullDiskEndsOnlyASnapshotThatKeepsReplacedBlocks(t *testing.T) {
 		_, _, _ = a.Flush(gone, true) // It only begins the base.
 		upload := <-uploads
 		r.writes(writes)
-		if a.Relieve(); (upload.Err() != nil) != (writes > 0) {
+		a.Relieve()
+		if (upload.Err() != nil) != (writes > 0) {
 			t.Errorf("after %d writes, the upload's end is: %v", writes, context.Cause(upload))
 		}
 	}

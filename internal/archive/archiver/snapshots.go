@@ -45,7 +45,8 @@ func (s *shipment) shipSnapshot() (err error) {
 		if !s.tracks { // An earlier term's track may begin before the last base.
 			v.Untrack()
 		}
-		if s.tracks = true; v.Track() {
+		s.tracks = true
+		if v.Track() {
 			s.trackedCost = 0
 		}
 		stateBytes = v.Stats().StateBytes
@@ -96,11 +97,13 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 	s.pinned.Store(&pin{snapshot.Version, s.snapshots.cancel}) // so that no upload runs which Relieve cannot end
 	s.snapshots.run(uploading, s, func(ctx context.Context) (func(), error) {
 		bytes, err := save(ctx)
-		if pinned.hasFailed = err != nil; pinned.hasFailed && isFirst && ctx.Err() == nil {
+		pinned.hasFailed = err != nil
+		if pinned.hasFailed && isFirst && ctx.Err() == nil {
 			pinned = s.held.Swap(pinned)
 		}
 		pinned.close()
-		if s.uploadedBytes.Add(bytes); snapshot.Kind == archive.Increment {
+		s.uploadedBytes.Add(bytes)
+		if snapshot.Kind == archive.Increment {
 			return func() { s.Cost += bytes - saved }, err
 		}
 		return func() {
@@ -218,7 +221,8 @@ func (s *shipment) notBeforeItsCut(p archive.Point) time.Time {
 
 func describe(v *volume.Volume, leap *volume.Leap, now time.Time) (s archive.Snapshot, err error) {
 	s.Kind, s.Version, s.Time = archive.Base, leap.Version, now
-	if s.Index, s.Quiet, err = readMark(leap.Mark); err == nil && leap.FromMark != nil {
+	s.Index, s.Quiet, err = readMark(leap.Mark)
+	if err == nil && leap.FromMark != nil {
 		s.Kind = archive.Increment
 		s.From, _, err = readMark(leap.FromMark)
 	}
@@ -289,7 +293,8 @@ func (l *lane) run(ctx context.Context, s *shipment, upload func(context.Context
 func (l *lane) collect(now time.Duration) {
 	select {
 	case r := <-l.done:
-		if l.done, l.err = nil, r.err; r.err != nil {
+		l.done, l.err = nil, r.err
+		if r.err != nil {
 			l.retryAt = now + l.backoff.Next(time.Second, time.Minute)
 			return
 		}

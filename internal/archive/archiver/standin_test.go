@@ -83,7 +83,8 @@ func TestACrashDuringTheFirstBaseAfterARestoreLeavesNoGap(t *testing.T) {
 		r.write(true) // The successor inherits the keys.
 		named.Endings[0].At = r.now()
 		r.locked(func() { r.record = named })
-		if r.holdBases(); !storesLog {
+		r.holdBases()
+		if !storesLog {
 			r.store.fill()
 		}
 		founder.Found()

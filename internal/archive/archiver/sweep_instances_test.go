@@ -51,7 +51,8 @@ func TestOnlyADeletionLetsAnInstancesArchiveExpire(t *testing.T) {
 	}
 	for _, want := range [][]string{nil, ended} { // The first sweep only notes the time.
 		erased := testkit.Must(SweepInstances(t.Context(), stores, known, list, time.Now().Add(time.Hour)))
-		if slices.Sort(erased); !slices.Equal(erased, want) {
+		slices.Sort(erased)
+		if !slices.Equal(erased, want) {
 			t.Errorf("erased %v, and not %v", erased, want)
 		}
 	}

@@ -91,7 +91,8 @@ func TestASurveyFindsWhatIsMissing(t *testing.T) {
 		if damage := r.damage(); len(damage) > 0 {
 			t.Fatal(damage)
 		}
-		if r.must(os.Remove(r.objects(pattern)[0])); len(r.damage()) == 0 {
+		r.must(os.Remove(r.objects(pattern)[0]))
+		if len(r.damage()) == 0 {
 			t.Errorf("the loss of %s was not seen", pattern)
 		}
 	}
@@ -115,7 +116,8 @@ func restoredTwice(t *testing.T) *rig {
 
 func TestASurveyFindsALostIncarnation(t *testing.T) {
 	r := restoredTwice(t)
-	if r.must(os.RemoveAll(r.objects("")[1])); len(r.damage()) == 0 {
+	r.must(os.RemoveAll(r.objects("")[1]))
+	if len(r.damage()) == 0 {
 		t.Error("the loss was not seen")
 	}
 }

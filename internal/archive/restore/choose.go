@@ -55,16 +55,19 @@ func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.T
 	m := &Moment{Origin: o, Point: plan.Point, Plan: &plan, asked: at}
 	m.MayBeShort = plan.EndsAt != 0 && !plan.Retired && plan.Timeline.Name != flushed.Timeline
 	plan.IsEndConfirmed = err == nil && !m.MayBeShort
-	if m.Unproven, _ = errors.AsType[*archive.Unproven](err); m.Unproven != nil && !force {
+	m.Unproven, _ = errors.AsType[*archive.Unproven](err)
+	if m.Unproven != nil && !force {
 		return nil, fmt.Errorf("%w; `restore --force` takes the state of %s all the same%s",
 			err, archive.FormatTime(plan.Time), m.otherRiskOfForce(ctx))
 	} else if err != nil && m.Unproven == nil {
 		return nil, err
 	}
-	if m.Code, err = plan.Timeline.Release(ctx, plan.Release); err != nil {
+	m.Code, err = plan.Timeline.Release(ctx, plan.Release)
+	if err != nil {
 		return nil, err
 	}
-	if m.latest, err = m.findLatest(ctx); err != nil {
+	m.latest, err = m.findLatest(ctx)
+	if err != nil {
 		return nil, err
 	}
 	return m, m.keepSafeguards()
@@ -73,7 +76,8 @@ func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.T
 // otherRiskOfForce returns the end of a refusal, so that whoever then uses force has been told all that it accepts.
 func (m *Moment) otherRiskOfForce(ctx context.Context) string {
 	var err error
-	if m.Code, err = m.Plan.Timeline.Release(ctx, m.Release); err == nil {
+	m.Code, err = m.Plan.Timeline.Release(ctx, m.Release)
+	if err == nil {
 		_, err = m.findLatest(ctx)
 	}
 	if err != nil || !m.MayBeOutdated {

@@ -89,7 +89,8 @@ func (m *Moment) Refresh(ctx context.Context) error {
 }
 
 func (m *Moment) keepSafeguards() (err error) {
-	if m.Spec, err = m.WithSafeguards(m.Code.Spec); err != nil {
+	m.Spec, err = m.WithSafeguards(m.Code.Spec)
+	if err != nil {
 		return err
 	}
 	for _, text := range []string{m.Code.Spec, m.latest.Spec} {

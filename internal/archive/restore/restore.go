@@ -72,7 +72,8 @@ type Origin struct {
 // Find asks the service that has a record's name, if there is one, what it runs.
 func (r *Restorer) Find(ctx context.Context, record catalog.Service) (o *Origin, err error) {
 	o = &Origin{Restorer: r, Name: record.ID.Name, Record: record, Owner: archive.OwnerOf(record)}
-	if o.Guarding = record; record.State != catalog.Ready {
+	o.Guarding = record
+	if record.State != catalog.Ready {
 		return o, nil
 	}
 	return o, o.askPrimary(ctx)
@@ -208,7 +209,8 @@ func (m *Moment) Fill(
 	if err := systemfile.RemoveAll(s.Head, kept); err != nil {
 		return nil, err
 	}
-	if m.Listing, err = m.Directory(s.Head, m.Record, m.asked); err != nil {
+	m.Listing, err = m.Directory(s.Head, m.Record, m.asked)
+	if err != nil {
 		return nil, err
 	}
 	return history, ledger.Rebase(s.Head, append(m.Files, kept.Name(), systemfile.DeployJobs.Name())...)
@@ -221,7 +223,8 @@ func Meter(phase string, total int64, report func(operator.Progress)) func(bytes
 	report(progress)
 	return func(bytes int) {
 		before := progress.Done
-		if progress.Done += int64(bytes); progress.Done/stepBytes > before/stepBytes || progress.Done == total {
+		progress.Done += int64(bytes)
+		if progress.Done/stepBytes > before/stepBytes || progress.Done == total {
 			report(progress)
 		}
 	}

@@ -342,7 +342,8 @@ func (m *machine) Apply(e Entry) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.now.mark = e.Mark; e.Data != nil {
+	m.now.mark = e.Mark
+	if e.Data != nil {
 		m.now.entries++
 		m.now.sum = xxh3.HashSeed(e.Data, m.now.sum)
 	}

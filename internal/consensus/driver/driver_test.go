@@ -121,7 +121,8 @@ func TestAllLosePowerAndFOfThemTheirDisks(t *testing.T) {
 		t.Run(fmt.Sprint("f=", f), func(t *testing.T) {
 			c := formed(t, 2*f+1, f)
 			for i, n := range c.nodes {
-				if n.stop(false); i < f {
+				n.stop(false)
+				if i < f {
 					n.wipe()
 				}
 			}

@@ -20,7 +20,8 @@ func TestAGroupOutlivesASiteWithinWhichAVoteIsPassing(t *testing.T) {
 	c.crash([]id.Node{"b", "d"})
 	before := a.group.commit
 	a.step(func(g *Group) { _ = g.Propose(c.now, g.term, []byte("data")) })
-	if c.runFor(10*time.Second, c.settle); a.group.commit == before {
+	c.runFor(10*time.Second, c.settle)
+	if a.group.commit == before {
 		t.Errorf("two of three sites commit nothing: %s", a.describe())
 	}
 }

@@ -223,7 +223,8 @@ func (n *node) step(input func(*Group)) {
 	if g == nil {
 		return
 	}
-	if input(g); !n.mayFail {
+	input(g)
+	if !n.mayFail {
 		testkit.Check(c.t, g.Err())
 	}
 	for _, p := range g.Outbox() {
@@ -231,7 +232,8 @@ func (n *node) step(input func(*Group)) {
 			continue
 		}
 		// Introductions follow every new ID, and would only clutter the scripts.
-		if c.inFlight = append(c.inFlight, envelope{n.name, p}); !c.quiet && p.Data[0] != tagIntroduction {
+		c.inFlight = append(c.inFlight, envelope{n.name, p})
+		if !c.quiet && p.Data[0] != tagIntroduction {
 			c.printf("%s->%s %s", n.name, p.To, describeMessage(p.Data))
 		}
 	}

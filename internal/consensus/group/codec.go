@@ -24,7 +24,8 @@ func decode(data []byte, v codable) error {
 // codeConfiguration codes a configuration that may be nil.
 func codeConfiguration(c wire.Codec, p **Configuration) {
 	present := *p != nil
-	if c.Flags(&present); !present {
+	c.Flags(&present)
+	if !present {
 		return
 	}
 	if c.R != nil {
@@ -35,7 +36,8 @@ func codeConfiguration(c wire.Codec, p **Configuration) {
 
 func codeConfigurations(c wire.Codec, p *[]*Configuration) {
 	wire.List(c, p, func(r **Configuration) {
-		if codeConfiguration(c, r); *r == nil {
+		codeConfiguration(c, r)
+		if *r == nil {
 			c.R.Fail()
 		}
 	})
@@ -52,13 +54,15 @@ func codeRestarts(c wire.Codec, r *lineage.Restarts) {
 	if len(r.Outlines) > 0 {
 		count = 0
 	}
-	if wire.Number(c, &count); count == 0 {
+	wire.Number(c, &count)
+	if count == 0 {
 		c.Bytes(&r.Outlines)
 		count = r.Count
 		wire.Number(c, &count)
 	}
 	if c.R != nil {
-		if r.Count, r.Outlines = count, slices.Clone(r.Outlines); count == 0 {
+		r.Count, r.Outlines = count, slices.Clone(r.Outlines)
+		if count == 0 {
 			c.R.Fail()
 		}
 	}
@@ -76,7 +80,8 @@ func (r *Configuration) code(c wire.Codec) {
 	if r.tagged {
 		index = 0
 	}
-	if wire.Number(c, &index); c.R != nil {
+	wire.Number(c, &index)
+	if c.R != nil {
 		r.At.Index, r.tagged = index, index == 0
 	}
 	if r.tagged {
@@ -162,7 +167,8 @@ func (r *Configuration) codeUntagged(c wire.Codec) {
 	r.Floor.code(c)
 	wire.Number(c, &r.NextID)
 	wire.List(c, &r.Members, func(m *Member) {
-		if m.codeFixed(c); dated {
+		m.codeFixed(c)
+		if dated {
 			wire.Number(c, &m.VotesSince)
 		}
 	})

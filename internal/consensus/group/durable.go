@@ -44,7 +44,8 @@ func (d *durable) code(c wire.Codec) {
 		format = forkedFormat
 	}
 	wire.Number(c, &format)
-	if d.forked = format == forkedFormat; format != durableFormat && !d.forked {
+	d.forked = format == forkedFormat
+	if format != durableFormat && !d.forked {
 		c.R.Fail()
 	}
 	wire.Number(c, &d.term)

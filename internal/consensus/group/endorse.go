@@ -50,7 +50,8 @@ func (g *Group) Claim() *endorse.Claim {
 			}
 		}
 		claim.Configurations = append(claim.Configurations, voters)
-		if slices.Sort(trips); len(trips) > 0 {
+		slices.Sort(trips)
+		if len(trips) > 0 {
 			claim.QuorumTrip = max(claim.QuorumTrip, trips[min(r.quorum(), len(trips))-1])
 		}
 	}

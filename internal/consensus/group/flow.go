@@ -81,7 +81,8 @@ func (g *Group) sendPresumed(m *Member, f *follower) {
 	for first, last := g.lead.first, g.log.Last(); f.presumed && first <= f.sent && f.sent < last && g.live(m); {
 		prev := g.position(f.sent)
 		entries, err := g.log.Entries(f.sent+1, last+1, maxAppendBytes)
-		if f.presumed = err == nil && prev.Index != 0 && g.bytesBetween(first, last) <= g.options.BurstBytes; f.presumed {
+		f.presumed = err == nil && prev.Index != 0 && g.bytesBetween(first, last) <= g.options.BurstBytes
+		if f.presumed {
 			g.post(m.contact(), f, &appendEntries{prev: prev, commit: g.commit, entries: entries})
 		}
 	}

@@ -75,7 +75,8 @@ func TestAConfigurationThatDoesNotSayWhereItsRestartsStandIsStillRead(t *testing
 	r.RestartsAt, r.Members[0].VotesSince = []RestartPlace{{r.At, 2}}, 4
 	for _, r.tagged = range []bool{false, true} {
 		var again Configuration
-		if testkit.Check(t, decode(encode(&r), &again)); !reflect.DeepEqual(again, r) {
+		testkit.Check(t, decode(encode(&r), &again))
+		if !reflect.DeepEqual(again, r) {
 			t.Errorf("got %+v, want %+v", again, r)
 		}
 	}
@@ -190,7 +191,8 @@ func TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories(t *testing.T) {
 		leader.sync()
 	}
 	second.deliver(present.take(func(e envelope) bool { return e.To == member.name }))
-	if member.sync(); member.group.last() != last {
+	member.sync()
+	if member.group.last() != last {
 		t.Errorf("after %s, it has taken an entry of the other history: %s", at(last), member.describe())
 	}
 }
@@ -205,7 +207,8 @@ func meetAfterRestarts(t *testing.T, restarts int, cleanly bool) {
 	for range restarts {
 		present.cutPower(nodes)
 	}
-	if second.form(1, nodes, nil, nil); cleanly {
+	second.form(1, nodes, nil, nil)
+	if cleanly {
 		for _, n := range second.nodes {
 			n.step(func(g *Group) { g.Leave(second.now) })
 		}
@@ -261,7 +264,8 @@ func meetASecondGroup(t *testing.T, present *cluster, boots Boot, running bool, 
 	present.crash(nodes)
 	c.boots = boots
 	c.commitAt(c.node(c.cutPower(nodes).options.Self), passAll)
-	if c.now, c.boots = max(c.now, present.now), c.boots+present.boots; !running {
+	c.now, c.boots = max(c.now, present.now), c.boots+present.boots
+	if !running {
 		c.crash(nodes)
 		c.start(nodes, "")
 	}
@@ -343,7 +347,8 @@ func TestAVoterNeverGivesWayToAHistoryThatHasForgottenIt(t *testing.T) {
 		far.Restarts = far.Restarts.With(lineage.Restart{Nonce: 1, Term: 10 + i, FromIndex: 500 + id.Index(i), FromTerm: 9 + i})
 	}
 	testkit.Check(t, g.Receive(c.now, "a", encode(&message{body: &configurationNotice{far}})))
-	if c.runFor(time.Minute, c.settle); g.self != 0 || g.Err() != nil || !g.copy.present || g.configuration.At == far.At {
+	c.runFor(time.Minute, c.settle)
+	if g.self != 0 || g.Err() != nil || !g.copy.present || g.configuration.At == far.At {
 		t.Errorf("the error is %v: %s", g.Err(), c.node("c").describe())
 	}
 	c.start([]id.Node{"b"}, "")
@@ -382,7 +387,8 @@ func TestOneDiskThatTheGroupHasForgottenStopsNothing(t *testing.T) {
 			testkit.Check(t, old.Receive(c.now, e.from, e.Data))
 		}
 	}
-	if c.runFor(time.Minute, c.settle); c.node("a").group.lead == nil || !errors.Is(old.Err(), ErrTooOld) {
+	c.runFor(time.Minute, c.settle)
+	if c.node("a").group.lead == nil || !errors.Is(old.Err(), ErrTooOld) {
 		t.Errorf("want c to give way, and got %v; %s", old.Err(), c.node("a").describe())
 	}
 }
@@ -438,7 +444,8 @@ func TestACopyThatIsAheadOfAllVotersNeitherAnswersNorIsErased(t *testing.T) {
 		for range 6 {
 			written = c.commitAt(c.node("a"), passAll)
 		}
-		if c.crash(voters); test.restarts {
+		c.crash(voters)
+		if test.restarts {
 			c.crash([]id.Node{"d"})
 			c.start([]id.Node{"d"}, "")
 		}

@@ -100,7 +100,8 @@ func (g *Group) advanceSwap() {
 		if errors.Is(err, errNotYet) && g.stopover.term == g.term {
 			return // A new leader has yet to hear how far its followers are.
 		}
-		if l.swap = l.swap[1:]; err != nil || next != nil && next.voters() < min(g.configuration.voters(), 2*next.F+1) {
+		l.swap = l.swap[1:]
+		if err != nil || next != nil && next.voters() < min(g.configuration.voters(), 2*next.F+1) {
 			l.swap = nil
 		} else if next != nil {
 			g.proposeConfiguration(next)
@@ -146,7 +147,8 @@ func (g *Group) advanceOffer() {
 		g.noteRecorded(onward.recorded)
 		g.expectStopover(onward.swap)
 	}
-	if g.learnCommit(offer.last); g.self != 0 {
+	g.learnCommit(offer.last)
+	if g.self != 0 {
 		g.stepFrom(pb.MsgTimeoutNow, Position{}, &pb.Message{})
 		g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{})
 	}

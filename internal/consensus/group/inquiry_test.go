@@ -27,7 +27,8 @@ func TestTheCatalogProvesThatAPendingRemovalHasCommitted(t *testing.T) {
 	}
 
 	c.runFor(time.Minute, func() {
-		if c.settle(); a.inquiring {
+		c.settle()
+		if a.inquiring {
 			voters := recorded.VoterNodes()
 			a.answerInquiry(Findings{Latest: recorded.Lineage(), Contacts: voters, CatalogRead: true, Answered: len(voters), RecordedVoters: voters})
 		}

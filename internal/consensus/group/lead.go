@@ -154,15 +154,18 @@ func (g *Group) checkQuorum() {
 }
 
 func (g *Group) advanceLeadership() {
-	if g.checkQuorum(); g.lead == nil {
+	g.checkQuorum()
+	if g.lead == nil {
 		return
 	}
 	g.advanceRestart()
 	g.observeFollowers()
-	if g.advanceRescue(); g.lead == nil {
+	g.advanceRescue()
+	if g.lead == nil {
 		return
 	}
-	if g.advanceHandover(); g.lead == nil {
+	g.advanceHandover()
+	if g.lead == nil {
 		return
 	}
 	g.advanceConfiguration()
@@ -276,7 +279,8 @@ func (g *Group) onProgress(p *progress) {
 		return
 	}
 	f := g.lead.followers[g.sender.id]
-	if f.returnedAs = 0; p.configuration >= f.since {
+	f.returnedAs = 0
+	if p.configuration >= f.since {
 		f.heard, f.progress = true, *p
 	}
 	f.pings = retry{at: g.now + retryInterval}

@@ -53,7 +53,8 @@ func TestAFailoverAfterAPowerCutThatHasHealedIsNotDoubtful(t *testing.T) {
 			c.deliver(c.take(func(e envelope) bool { return e.To != slow }))
 			for _, n := range c.nodes {
 				n.sync()
-				if n.runTask(); n.inquiring && random.IntN(4) == 0 {
+				n.runTask()
+				if n.inquiring && random.IntN(4) == 0 {
 					n.answerInquiry(findings)
 				}
 			}

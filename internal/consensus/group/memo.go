@@ -61,7 +61,8 @@ func (m *memo) code(c wire.Codec) {
 	wire.List(c, &voters, func(voter *id.Member) {
 		wire.Number(c, voter)
 		run := m.heard[*voter]
-		if wire.Number(c, &run); c.R != nil {
+		wire.Number(c, &run)
+		if c.R != nil {
 			m.heard[*voter] = run
 		}
 	})
@@ -105,10 +106,12 @@ func (g *Group) loadMemo() {
 	sound := !g.damaged && !g.lost && !g.removed && !g.forked
 	if sound && decode(g.log.Memo(), &found) == nil {
 		m.heard = found.heard
-		if m.resuming = found.member != 0; m.resuming {
+		m.resuming = found.member != 0
+		if m.resuming {
 			m.member, m.restartedIn, m.runs = found.member, found.restartedIn, found.runs
 			m.claim, m.holders, g.restartAfter = found.claim, found.holders, found.restartAfter
-			if m.losslessAfter = found.losslessAfter; found.losslessAfter != found.restartAfter {
+			m.losslessAfter = found.losslessAfter
+			if found.losslessAfter != found.restartAfter {
 				g.doubtfulAfter = found.restartAfter
 			}
 		}
@@ -328,7 +331,8 @@ func (g *Group) resume(member id.Member) {
 	stoppedCleanly := g.rejoin.claim.boot != 0
 	g.oweRestart()
 	g.dropUnusedProofs()
-	if g.takeID(member); stoppedCleanly {
+	g.takeID(member)
+	if stoppedCleanly {
 		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.options.Self, member)
 	} else {
 		g.event("continued", "%s has shown that its disk is as it left it, and stays member %d", g.options.Self, member)

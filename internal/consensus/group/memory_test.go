@@ -28,7 +28,8 @@ func (c *cluster) restoreMemory(names []id.Node, told bool) {
 			c.nodes[i].cluster = c
 		}
 	}
-	if c.announce(names); told {
+	c.announce(names)
+	if told {
 		c.crash(names)
 		c.start(names, "")
 	}
@@ -260,7 +261,8 @@ func (v revival) expectQuarantine(t *testing.T) {
 			t.Errorf("%+v: a copy with a write that the group lacks is not kept: %s", v, c.node(name).describe())
 		}
 	}
-	if c.commitAt(d, passAll); !d.group.holds(written) {
+	c.commitAt(d, passAll)
+	if !d.group.holds(written) {
 		t.Errorf("%+v: the group has lost its own entry: %s", v, d.describe())
 	}
 }

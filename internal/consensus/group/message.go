@@ -415,7 +415,8 @@ type doubtNotice struct{ of lineage.Lineage }
 func (b *doubtNotice) code(c wire.Codec) {
 	wire.Number(c, &b.of.Index)
 	wire.Number(c, &b.of.Term)
-	if codeRestarts(c, &b.of.Restarts); c.R != nil && !b.of.Restarts.Valid() {
+	codeRestarts(c, &b.of.Restarts)
+	if c.R != nil && !b.of.Restarts.Valid() {
 		c.R.Fail()
 	}
 }
@@ -431,7 +432,8 @@ func (b *supersededNotice) code(c wire.Codec) {
 	wire.Number(c, &b.by.Term)
 	c.TaggedRecord(1, b.by.Restarts.Count > 0, func(c wire.Codec) { codeRestarts(c, &b.by.Restarts) })
 	codeTaggedNodes(c, 2, &b.successors)
-	if c.EndTagged(); c.R != nil && !b.by.Restarts.Valid() {
+	c.EndTagged()
+	if c.R != nil && !b.by.Restarts.Valid() {
 		c.R.Fail()
 	}
 }

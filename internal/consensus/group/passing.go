@@ -61,7 +61,8 @@ func (g *Group) advanceRescue() {
 		if !g.configuration.otherSitesAgree(holds) {
 			return
 		}
-		if g.adopt(first); g.configuration != first {
+		g.adopt(first)
+		if g.configuration != first {
 			return
 		}
 		g.processReady()
@@ -133,7 +134,8 @@ func (g *Group) advanceStopover() {
 	leads, to := l != nil && g.term == s.term, g.configuration.On(s.swap.In)
 	switch {
 	case to == nil || g.term > s.term && g.leader.id != 0 || g.due(s.until):
-		if g.stopover = (stopover{}); leads {
+		g.stopover = (stopover{})
+		if leads {
 			l.transferee, l.swap = 0, nil
 		}
 	case leads && !l.stopsOver:

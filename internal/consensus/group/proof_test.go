@@ -18,7 +18,8 @@ func twoOfThree(t *testing.T) (c *cluster, expectLeader func()) {
 	recorded := c.node("a").group.configuration
 	c.crash([]id.Node{"c"})
 	return c, func() {
-		if c.runWithCatalog(time.Minute, recorded, passAll); c.node("b").group.leader.id == 0 {
+		c.runWithCatalog(time.Minute, recorded, passAll)
+		if c.node("b").group.leader.id == 0 {
 			t.Errorf("%s: %s", noLeaderAfterCleanStops, c.node("b").describe())
 		}
 	}
@@ -39,7 +40,8 @@ func TestAClaimThatIsPutBackWorksOnce(t *testing.T) {
 	c.crash(onlyB) // nobody has heard it
 	copies = append(copies, b.disk.clone())
 	c.start(onlyB, "")
-	if c.runWithCatalog(time.Minute, recorded, passAll); b.group.self != member {
+	c.runWithCatalog(time.Minute, recorded, passAll)
+	if b.group.self != member {
 		t.Fatal(b.describe())
 	}
 	for i, old := range copies {
@@ -49,7 +51,8 @@ func TestAClaimThatIsPutBackWorksOnce(t *testing.T) {
 		for range 2 { // A stop must not make it sound, whether or not it has been denied.
 			c.stop(onlyB)
 			c.start(onlyB, "")
-			if c.runWithCatalog(time.Minute, recorded, passAll); b.group.self != 0 {
+			c.runWithCatalog(time.Minute, recorded, passAll)
+			if b.group.self != 0 {
 				t.Fatalf("copy %d has an ID: %s", i, b.describe())
 			}
 		}
@@ -72,7 +75,8 @@ func TestAClaimEndsIfTheVotersChangeAsItsMemberStops(t *testing.T) {
 	c.deliver([]envelope{{"a", a.group.packet(contact{node: "b"}, &configurationNotice{next})}})
 	b.sync()
 	c.crash(onlyB)
-	if c.start(onlyB, ""); b.group.configuration.On("d") != nil || b.group.rejoin.claim.boot != 0 {
+	c.start(onlyB, "")
+	if b.group.configuration.On("d") != nil || b.group.rejoin.claim.boot != 0 {
 		t.Errorf("it claims %+v under %v", b.group.rejoin.claim, b.group.configuration)
 	}
 }
@@ -81,7 +85,8 @@ func TestAStopThatNobodyHearsEnds(t *testing.T) {
 	c, _ := twoOfThree(t)
 	b := c.node("b")
 	b.step(func(g *Group) { g.Leave(c.now) })
-	if c.runFor(holdersTimeout, func() { b.sync() }); !b.group.Left() {
+	c.runFor(holdersTimeout, func() { b.sync() })
+	if !b.group.Left() {
 		t.Error("it is still waiting")
 	}
 }
@@ -95,7 +100,8 @@ func TestTheLastVoterStopsAtOnceThoughAMessageHasFollowedTheOthersNotice(t *test
 		testkit.Check(t, g.Receive(c.now, "b", late))
 		g.Leave(c.now)
 	})
-	if last.sync(); !last.group.Left() {
+	last.sync()
+	if !last.group.Left() {
 		t.Error("it waits for a voter that has stopped")
 	}
 }
@@ -117,10 +123,12 @@ func TestARunThatHasResumedDoesNotPutItsClaimBack(t *testing.T) {
 	b, onlyB := c.node("b"), []id.Node{"b"}
 	c.stop(onlyB)
 	c.start(onlyB, "")
-	if c.settle(); b.group.self == 0 {
+	c.settle()
+	if b.group.self == 0 {
 		t.Fatal(b.describe())
 	}
-	if b.step(func(g *Group) { g.Leave(c.now) }); b.group.claim.boot != 0 {
+	b.step(func(g *Group) { g.Leave(c.now) })
+	if b.group.claim.boot != 0 {
 		t.Errorf("it claims %+v", b.group.claim)
 	}
 }
@@ -131,7 +139,8 @@ func TestACleanStopOutlivesAPendingChangeOfVoters(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, expectLeader := twoOfThree(t)
 			a, b, onlyB := c.node("a"), c.node("b"), []id.Node{"b"}
-			if a.change(Change{Op: Demote, Node: "c"}); arrives {
+			a.change(Change{Op: Demote, Node: "c"})
+			if arrives {
 				c.deliver(c.take(passAll))
 			}
 			if a.group.votersSettled() || b.group.votersSettled() == arrives {
@@ -163,13 +172,15 @@ func TestAProofIsNotPassedOnOnceAnotherRunHasBeenHeard(t *testing.T) {
 	second := b.disk.clone()
 	b.disk = first
 	c.start(onlyB, "")
-	if c.runWithCatalog(time.Minute, recorded, passAll); b.group.self != member {
+	c.runWithCatalog(time.Minute, recorded, passAll)
+	if b.group.self != member {
 		t.Fatalf("the test shows nothing: %s", b.describe())
 	}
 	c.crash([]id.Node{"b", "c"})
 	b.disk = second
 	c.start(onlyB, "")
-	if c.runWithCatalog(time.Minute, recorded, passAll); b.group.self != 0 {
+	c.runWithCatalog(time.Minute, recorded, passAll)
+	if b.group.self != 0 {
 		t.Errorf("an old disk has an ID: %s", b.describe())
 	}
 }

@@ -49,7 +49,8 @@ func (g *Group) advanceRemovalNotices() {
 }
 
 func (g *Group) onRemovalNotice(d *removalNotice) {
-	if g.adoptDurable(d.configuration); g.self == 0 {
+	g.adoptDurable(d.configuration)
+	if g.self == 0 {
 		g.send(g.sender, &absence{})
 	}
 }
@@ -63,7 +64,8 @@ func (g *Group) adoptDurable(r *Configuration) {
 }
 
 func (g *Group) onAbsence() {
-	if g.markAbsent(g.sender.node); g.configuration.On(g.sender.node) != nil {
+	g.markAbsent(g.sender.node)
+	if g.configuration.On(g.sender.node) != nil {
 		g.stopped[g.sender.node] = true
 	}
 	g.toNotify = slices.DeleteFunc(g.toNotify, func(d *removedNode) bool { return d.node == g.sender.node })

@@ -91,7 +91,8 @@ func TestALeaderWithTwoRestartsInItsLogIsHeeded(t *testing.T) {
 	c.crash(nodes)
 	c.start(nodes[:1], "saved")
 	c.start(nodes[1:], "")
-	if c.runWithCatalog(time.Minute, before, passAll); !c.hasPrimary() {
+	c.runWithCatalog(time.Minute, before, passAll)
+	if !c.hasPrimary() {
 		t.Errorf("there is no primary:\n%s\n%s", a.describe(), b.describe())
 	}
 }
@@ -125,10 +126,12 @@ func TestFollowersThatMissedTheirLeadersRestartElectAnother(t *testing.T) {
 	a.step(func(g *Group) { g.Leave(c.now) })
 	c.runWithCatalog(0, recorded, onlyWithB)
 	a.run(func(options Options) (*Group, error) { return Start(options, c.now) })
-	if c.runWithCatalog(time.Second, recorded, onlyWithB); a.group.self == 0 || c.node("c").group.leader.node != "a" {
+	c.runWithCatalog(time.Second, recorded, onlyWithB)
+	if a.group.self == 0 || c.node("c").group.leader.node != "a" {
 		t.Fatalf("the test shows nothing: %s; %s", a.describe(), c.node("c").describe())
 	}
-	if c.runWithCatalog(time.Minute, recorded, passAll); a.group.leader.id == 0 {
+	c.runWithCatalog(time.Minute, recorded, passAll)
+	if a.group.leader.id == 0 {
 		t.Errorf("there is no leader: %s; %s", a.describe(), c.node("c").describe())
 	}
 }

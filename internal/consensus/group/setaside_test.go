@@ -49,7 +49,8 @@ func (a absentee) comesBack(t *testing.T) (setAside bool) {
 	g, written, recorded := d.group, testkit.Must(ParseMark(d.disk.mark)), leader().group.configuration
 	var passes func(envelope) bool
 	for i := range 1 + a.restarts {
-		if c.crash(voters); a.restored && i == 0 {
+		c.crash(voters)
+		if a.restored && i == 0 {
 			c.start(voters, "saved")
 		} else {
 			c.start(voters, "")
@@ -76,13 +77,15 @@ func (a absentee) comesBack(t *testing.T) (setAside bool) {
 	if a.removed {
 		leader().change(Change{Op: Remove, Node: "d"})
 	}
-	if c.runWithCatalog(time.Second, recorded, passes); leader().group.base() <= written.Index {
+	c.runWithCatalog(time.Second, recorded, passes)
+	if leader().group.base() <= written.Index {
 		t.Fatalf("%+v: the log still has the copy's last entry, so the test shows nothing", a)
 	}
 	if a.losesLog {
 		d.disk.files = crashdisk.New(1)
 	}
-	if d.mayFail = true; a.crashes {
+	d.mayFail = true
+	if a.crashes {
 		c.start([]id.Node{"d"}, "")
 		g = d.group
 	}
@@ -166,7 +169,8 @@ func TestACopyThatARestartHasNotKeptIsSetAsideWhateverBecameOfIt(t *testing.T) {
 		{crashes: true}, {}, {crashes: true, losesLog: true},
 		{crashes: true, restarts: 2}, {removed: true}, {crashes: true, witness: true},
 	} {
-		if a.restored, a.writes = true, 6; !a.comesBack(t) {
+		a.restored, a.writes = true, 6
+		if !a.comesBack(t) {
 			t.Errorf("%+v: the only copy of some writes has been replaced", a)
 		}
 	}

@@ -67,7 +67,8 @@ func TestTheOnlyCopyGetsItsVoteBackAtAMembersFormerSite(t *testing.T) {
 		c.start([]id.Node{"b"}, "")
 		c.runWithCatalog(time.Minute, recorded, passAll)
 		c.node("a").change(Change{Op: Promote, Node: "b"})
-		if c.runFor(time.Second, c.settle); c.node("a").group.configuration.votesOn("b") {
+		c.runFor(time.Second, c.settle)
+		if c.node("a").group.configuration.votesOn("b") {
 			t.Error("the lost member has returned, and votes at the same site")
 		}
 	})
@@ -87,7 +88,8 @@ func TestTheOnlyCopyGetsNoVoteBesideAWitness(t *testing.T) {
 	c, recorded := afterTheOnlyCopyHasCrashed(t)
 	c.move("a", "c")
 	c.start([]id.Node{"a"}, "")
-	if c.runWithCatalog(time.Minute, recorded, passAll); c.node("c").group.configuration.On("a").Voter {
+	c.runWithCatalog(time.Minute, recorded, passAll)
+	if c.node("c").group.configuration.On("a").Voter {
 		t.Error("two voters share a site")
 	}
 }
@@ -125,7 +127,8 @@ func TestOnlyOneOfTwoVotersThatHaveMovedToOneSiteRecovers(t *testing.T) {
 	c.move("a", "x")
 	c.move("b", "x")
 	c.start(all, "")
-	if c.expectVotes(recorded, "a", "c"); c.node("a").group.configuration.On("b").Voter {
+	c.expectVotes(recorded, "a", "c")
+	if c.node("a").group.configuration.On("b").Voter {
 		t.Error("two voters share a site")
 	}
 }
@@ -139,7 +142,8 @@ func TestACleanStopKeepsNoVoteAtAnotherVotersSite(t *testing.T) {
 	c.move("a", "a")
 	c.move("b", "a")
 	c.start([]id.Node{"b"}, "")
-	if c.expectVotes(recorded, "a", "c"); c.node("a").group.configuration.On("b").Voter {
+	c.expectVotes(recorded, "a", "c")
+	if c.node("a").group.configuration.On("b").Voter {
 		t.Error("two voters share a site")
 	}
 }

@@ -66,7 +66,8 @@ func (g *Group) NextTask() (Task, bool) {
 		c.led = 0
 	case Fetch:
 		c.fetching = true
-		if c.fetches++; c.fetches == 1 {
+		c.fetches++
+		if c.fetches == 1 {
 			g.event("fetching", "%s has no copy that the log can catch up, and fetches one", g.options.Self)
 		}
 	}

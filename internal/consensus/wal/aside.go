@@ -56,7 +56,8 @@ func (w *WAL) inspect() error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.err = errInspected; len(w.segments) > 0 {
+	w.err = errInspected
+	if len(w.segments) > 0 {
 		w.durable = w.segments[len(w.segments)-1].start + position(found.last.end)
 		found.restore(w)
 	}
@@ -144,7 +145,8 @@ func (w *WAL) setAside(found *findings) error {
 	if err == nil && w.options.Mend != nil {
 		err = errors.Join(w.options.Mend(w), w.Sync())
 	}
-	if w.dir = original; err != nil {
+	w.dir = original
+	if err != nil {
 		return errors.Join(err, w.fs.RemoveAll(copied))
 	}
 	if err := syncPath(w.fs, copied); err != nil {

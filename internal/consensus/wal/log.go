@@ -161,7 +161,8 @@ func (l *Log) Entries(lo, hi id.Index, maxBytes int) ([]Entry, error) {
 	}
 	entries := make([]Entry, len(extents))
 	for i, e := range extents {
-		if entries[i], err = l.wal.read(e); err != nil {
+		entries[i], err = l.wal.read(e)
+		if err != nil {
 			l.noteDamage(err)
 			return nil, fmt.Errorf("log %s: read entry %d: %w", l.name, lo+id.Index(i), err)
 		}

@@ -112,7 +112,8 @@ func TestEachLogKeepsItsOwnMemo(t *testing.T) {
 		w := m.open()
 		for i := range 20 {
 			name := fmt.Sprint("log", i)
-			if want[name] = fmt.Sprint(name, round); (i+round)%3 == 0 {
+			want[name] = fmt.Sprint(name, round)
+			if (i+round)%3 == 0 {
 				want[name] = ""
 			}
 			testkit.Check(t, w.Log(name).SetMemo([]byte(want[name])))
@@ -133,7 +134,8 @@ func TestAMemoIsRefusedForADiskThatOnlyEndsAlike(t *testing.T) {
 	other := m.disk.Clone()
 	m.write(m.open(), "third", "fourth", "fifth")
 	m.disk = other
-	if m.writeUnseen("THIRD", "fourth", "fifth"); m.open().Log("a").Memo() != nil {
+	m.writeUnseen("THIRD", "fourth", "fifth")
+	if m.open().Log("a").Memo() != nil {
 		t.Error("another history has the memo")
 	}
 }
@@ -148,7 +150,8 @@ func TestAMemoOutlivesAnUpgrade(t *testing.T) {
 			testkit.Must(file.ReadAt(rest, written))
 		}
 		m.write(m.open(), "third")
-		if testkit.Must(file.WriteAt(rest, written)); m.open().Log("a").Memo() == nil {
+		testkit.Must(file.WriteAt(rest, written))
+		if m.open().Log("a").Memo() == nil {
 			t.Errorf("the memo is gone; it is %t that this release ran first", wentBack)
 		}
 	}

@@ -133,7 +133,8 @@ func (k *workload) recovered(t testkit.T, w *wal.WAL) {
 func failOnce(n int, err error) crashdisk.Fault {
 	return func(op crashdisk.Op, _ string) error {
 		if op != crashdisk.Read {
-			if n--; n == -1 {
+			n--
+			if n == -1 {
 				return err
 			}
 		}

@@ -64,7 +64,8 @@ func (w *WAL) resume(found *findings) error {
 		return err
 	}
 	var err error
-	if w.memos, err = openMemos(w.options.Memos, found.lastFrames); err != nil {
+	w.memos, err = openMemos(w.options.Memos, found.lastFrames)
+	if err != nil {
 		return err
 	}
 	if err := w.holdBallast(); err != nil {
@@ -88,13 +89,15 @@ func (w *WAL) scan(tolerate func(*segment) error) (*findings, error) {
 	f := &findings{replay: replay{logs: map[position]*history{}, keepsAll: w.remnants != nil}}
 	for i, s := range w.segments {
 		content, holes, err := readFile(s.file, f.tail)
-		if w.unreadPages += len(holes); err == nil && holes != nil {
+		w.unreadPages += len(holes)
+		if err == nil && holes != nil {
 			err = tolerate(s)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if f.tail = content; i+1 < len(w.segments) {
+		f.tail = content
+		if i+1 < len(w.segments) {
 			f.fullSegment(s, content, w.segments[i+1].start)
 			continue
 		}
@@ -123,7 +126,8 @@ func (w *WAL) openSegments() error {
 	}
 	for _, name := range names {
 		if s, ok := parseSegmentName(name); ok {
-			if s.file, err = w.fs.Open(w.path(name)); err != nil {
+			s.file, err = w.fs.Open(w.path(name))
+			if err != nil {
 				return err
 			}
 			w.segments = append(w.segments, s)

@@ -153,7 +153,8 @@ func (r *replay) record(rec record, at position, state condition) {
 	}
 	if rec.kind == kindSummary {
 		name, s, err := decodeSummary(rec.Data)
-		if h.staleAt = at; err == nil && state == intact {
+		h.staleAt = at
+		if err == nil && state == intact {
 			h.name, h.summary, h.summaryAt, h.summaryBytes, h.staleAt = name, s, at, rec.size(), 0
 		}
 	} else {

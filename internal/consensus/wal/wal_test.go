@@ -271,7 +271,8 @@ func TestConcurrentUseOnARealDisk(t *testing.T) {
 	check(t, err)
 	for n := range writers {
 		l := w.Log(fmt.Sprint(n))
-		if check(t, verify(l)); l.Last() != entries {
+		check(t, verify(l))
+		if l.Last() != entries {
 			t.Errorf("log %d ends at %d", n, l.Last())
 		}
 	}

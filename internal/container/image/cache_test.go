@@ -35,10 +35,12 @@ func TestTheNodeNeverCachesAnImageAgainOnceItHasDroppedIt(t *testing.T) {
 		t.Error("it reads differently past the cache")
 	}
 	var stat unix.Cachestat_t
-	if check(t, unix.Cachestat(uint(big.Fd()), &unix.CachestatRange{}, &stat, 0)); stat.Cache > 0 {
+	check(t, unix.Cachestat(uint(big.Fd()), &unix.CachestatRange{}, &stat, 0))
+	if stat.Cache > 0 {
 		t.Errorf("%d pages are cached", stat.Cache)
 	}
-	if check(t, os.WriteFile(filepath.Join(img.Root, "small"), []byte("y"), 0o644)); !store.Doubt(digest) {
+	check(t, os.WriteFile(filepath.Join(img.Root, "small"), []byte("y"), 0o644))
+	if !store.Doubt(digest) {
 		t.Error("damage went unnoticed")
 	}
 }

@@ -105,7 +105,8 @@ func TestAnImageThatCannotBeReadForAMomentIsNotErased(t *testing.T) {
 	store := openStore(t, dir, Limits{})
 	store.Has(digest)
 	check(t, os.Rename(dir+"/sum", sum))
-	if store.Has(digest); store.Unpacked(digest) == nil {
+	store.Has(digest)
+	if store.Unpacked(digest) == nil {
 		t.Error("the image cannot be run any more")
 	}
 }

@@ -122,7 +122,8 @@ func addEntry(archive *tar.Writer, name, source string, info fs.FileInfo, adjust
 	}
 	switch header.Typeflag {
 	case tar.TypeSymlink:
-		if header.Linkname, err = os.Readlink(source); err != nil {
+		header.Linkname, err = os.Readlink(source)
+		if err != nil {
 			return err
 		}
 	case tar.TypeReg:

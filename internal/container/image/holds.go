@@ -54,7 +54,8 @@ func (s *Store) letGo(slot *slot, files *unpacking) {
 	defer s.release(slot)
 	slot.Lock()
 	defer slot.Unlock()
-	if files.holders--; files.holders > 0 {
+	files.holders--
+	if files.holders > 0 {
 		return
 	}
 	if slot.held == files {

@@ -42,7 +42,8 @@ func TestNoFileIsRemovedWhileAContainerHoldsItsImage(t *testing.T) {
 			}
 			stillRuns("a check")
 			check(t, store.Put(digest, bytes.NewReader(pack)))
-			if stillRuns("a fetch"); current.Err() == nil {
+			stillRuns("a fetch")
+			if current.Err() == nil {
 				t.Error("the holder was not told to start again")
 			}
 

@@ -375,7 +375,8 @@ func TestATenantsImageLeavesItsHeadroomWhetherItIsSentOrFetched(t *testing.T) {
 			t.Errorf("it gave %v", err)
 		}
 	}
-	if check(t, store.PutLeaving(digest, bytes.NewReader(pack), 0)); !store.TakesSpace(digest) {
+	check(t, store.PutLeaving(digest, bytes.NewReader(pack), 0))
+	if !store.TakesSpace(digest) {
 		t.Error("a stored image takes no space")
 	}
 }

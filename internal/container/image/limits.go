@@ -112,7 +112,8 @@ func (m *meteredFS) Readlink(path string) (string, error) {
 }
 
 func (m *meteredFS) charge(bytes int) error {
-	if m.usedBytes += bytes; m.usedBytes > strictLookupBytes {
+	m.usedBytes += bytes
+	if m.usedBytes > strictLookupBytes {
 		return invalid("the path is too long or too deep, with the symbolic links in it")
 	}
 	return nil

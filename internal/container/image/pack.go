@@ -182,7 +182,8 @@ type budget struct {
 
 func (b *budget) Read(p []byte) (int, error) {
 	n, err := b.r.Read(p)
-	if b.left -= int64(n); b.left < 0 {
+	b.left -= int64(n)
+	if b.left < 0 {
 		return 0, invalid("it is larger than the limit")
 	}
 	return n, err
@@ -278,7 +279,8 @@ func (p *packReader) readImages(digest string) (map[string][]byte, error) {
 	}
 	configs := map[string][]byte{}
 	for _, name := range slices.Sorted(maps.Keys(digests)) {
-		if configs[name], err = p.readConfig(digests[name]); err == nil {
+		configs[name], err = p.readConfig(digests[name])
+		if err == nil {
 			err = p.readLayers(name, configs[name])
 		}
 		if err != nil {

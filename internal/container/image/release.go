@@ -32,7 +32,8 @@ func PackSpec(ctx context.Context, s spec.Spec, dir, arch string, w io.Writer) (
 		return "", err
 	}
 	defer func() { err = errors.Join(err, layerFile.Close(), os.Remove(layerFile.Name())) }()
-	if images[filesName], err = filesImage(s, containers, layerFile); err != nil {
+	images[filesName], err = filesImage(s, containers, layerFile)
+	if err != nil {
 		return "", err
 	}
 	return packAll(ctx, refs, arch, images, w)

@@ -83,7 +83,8 @@ func TestFilesThatHaveChangedSinceTheyWerePackedAreFound(t *testing.T) {
 	}
 	check(t, errors.Join(compare(dir), compare(t.TempDir())))
 	for _, changed := range []string{"/conf/a", "/b"} {
-		if check(t, os.WriteFile(dir+changed, []byte("sandbox"), 0o600)); compare(dir) == nil {
+		check(t, os.WriteFile(dir+changed, []byte("sandbox"), 0o600))
+		if compare(dir) == nil {
 			t.Errorf("the change to %s went unseen", changed)
 		}
 		check(t, errors.Join(os.WriteFile(dir+changed, nil, 0o600), compare(dir)))

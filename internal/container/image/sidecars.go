@@ -130,7 +130,8 @@ func load(dir string) (*Image, error) {
 	}
 	img.Sidecars = map[string]*Image{}
 	for _, entry := range entries {
-		if img.Sidecars[entry.Name()], err = load(containerDir(dir, entry.Name())); err != nil {
+		img.Sidecars[entry.Name()], err = load(containerDir(dir, entry.Name()))
+		if err != nil {
 			return nil, ofContainer(entry.Name(), err)
 		}
 	}

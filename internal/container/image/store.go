@@ -97,7 +97,8 @@ func (s *Store) slot(digest string) (*slot, error) {
 func (s *Store) release(slot *slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slot.users--; slot.users == 0 && slot.verified == nil && slot.packless == nil {
+	slot.users--
+	if slot.users == 0 && slot.verified == nil && slot.packless == nil {
 		delete(s.slots, slot.digest)
 	}
 }
@@ -330,7 +331,8 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 	tree := &unpacker{left: limits}     // the limits are for all of the images together
 	configs, err := readPack(io.TeeReader(sparing{&budget{left: limits.MaxBytes, r: r}, dir, limits}, pack), digest, limits,
 		func(container string, layer io.Reader, want v1.Hash) (err error) {
-			if tree.root, err = makeRoot(container); err != nil {
+			tree.root, err = makeRoot(container)
+			if err != nil {
 				return err
 			}
 			return tree.addLayer(layer, want)
@@ -440,7 +442,8 @@ func (s *slot) intact() bool {
 func (s *slot) matches(name string) (bool, error) {
 	end := s.calls.Begin()
 	want, err := os.ReadFile(filepath.Join(s.dir, name))
-	if end(); err != nil {
+	end()
+	if err != nil {
 		return false, err
 	}
 	var direct bool
@@ -477,7 +480,8 @@ func checksums(calls *watchdog.Calls, dir string, direct, withPack bool) (map[st
 		case 0:
 			end := calls.Begin()
 			file, err := os.Open(path)
-			if end(); err != nil {
+			end()
+			if err != nil {
 				return err
 			}
 			var content io.Reader = file

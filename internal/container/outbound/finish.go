@@ -33,7 +33,8 @@ func newCall(conn *socket.Conn, totalBytes *atomic.Int64) *call {
 
 func (c *call) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if c.totalBytes.Add(int64(n)); n > 0 {
+	c.totalBytes.Add(int64(n))
+	if n > 0 {
 		c.awaitsReply.Store(true)
 	}
 	c.isReadToEnd.Store(err != nil)

@@ -21,7 +21,8 @@ func TestAStopWaitsOnlyForCallsWhoseLastBytesWereTheApps(t *testing.T) {
 		defer c.Close()
 		r.open.Store(c, nil)
 		testkit.Must(io.WriteString(app, "x"))
-		if testkit.Must(c.Read(make([]byte, 1))); hadReply {
+		testkit.Must(c.Read(make([]byte, 1)))
+		if hadReply {
 			testkit.Must(io.WriteString(c, "y"))
 		}
 		testkit.Check(t, app.Close())
@@ -40,7 +41,8 @@ func TestAStopWaitsUntilALastCallHasEnded(t *testing.T) {
 		r.Release()
 		r.open.Store(last, nil)
 		time.AfterFunc(finishTimeout/2, func() { r.open.Delete(last) })
-		if r.Finish(t.Context()); r.mayHaveUnsent() {
+		r.Finish(t.Context())
+		if r.mayHaveUnsent() {
 			t.Error("the call would be dropped")
 		}
 	})

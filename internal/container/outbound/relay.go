@@ -62,16 +62,19 @@ type ports struct {
 // openPorts opens them in the calling thread's network namespace.
 // Without DNS, queries are refused at once.
 func openPorts(withDNS bool) (p ports, err error) {
-	if p.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(relayAddress)); err != nil {
+	p.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(relayAddress))
+	if err != nil {
 		return p, err
 	}
-	if p.tables, err = divert(); err != nil {
+	p.tables, err = divert()
+	if err != nil {
 		return p, errors.Join(err, p.streams.Close())
 	}
 	if !withDNS {
 		return p, nil
 	}
-	if p.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress)); err != nil {
+	p.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress))
+	if err != nil {
 		return p, errors.Join(err, p.close())
 	}
 	return p, nil
@@ -139,7 +142,8 @@ func OpenHeld(policy *Policy, internal Internal, owner Owner) (_ *Relay, err err
 		policy: policy, internal: internal, released: make(chan struct{}), drained: make(chan struct{}),
 		tenant: owner.Tenant, report: owner.Report, watch: owner.Watch, admit: owner.Admit, findGate: owner.FindGate,
 	}
-	if r.ports, err = openPorts(policy != nil); err != nil {
+	r.ports, err = openPorts(policy != nil)
+	if err != nil {
 		return nil, err
 	}
 	// New goroutines run on other threads, which are in the node's network.

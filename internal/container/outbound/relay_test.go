@@ -39,7 +39,8 @@ func TestAnAppThatLeavesMuchUnreadLosesItsOwnConnections(t *testing.T) {
 		}
 	}()
 	testkit.Await(t, "the connection to be ended", func() bool { return socket.ShedOver(64<<10) > 0 })
-	if greedy.running.Wait(); !strings.Contains(log.String(), "unread") {
+	greedy.running.Wait()
+	if !strings.Contains(log.String(), "unread") {
 		t.Errorf("the app's log says %q", log.String())
 	}
 	testkit.Must(io.WriteString(far, "ok"))
@@ -72,7 +73,8 @@ func TestATenantsRelaysAnswerTogetherForTheirUnreadBytes(t *testing.T) {
 	for _, app := range apps {
 		testkit.Check(t, app.Close())
 	}
-	if neighbour.running.Wait(); log.Len() > 0 {
+	neighbour.running.Wait()
+	if log.Len() > 0 {
 		t.Errorf("the neighbour's log says %q", log.String())
 	}
 }

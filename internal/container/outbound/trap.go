@@ -26,7 +26,8 @@ type Trap struct {
 // OpenTrap makes a trap for the network namespace that the calling thread is in.
 func OpenTrap() (_ *Trap, err error) {
 	t := &Trap{sprung: make(chan struct{})}
-	if t.ports, err = openPorts(true); err != nil {
+	t.ports, err = openPorts(true)
+	if err != nil {
 		return nil, err
 	}
 	spring := sync.OnceFunc(func() { close(t.sprung) })

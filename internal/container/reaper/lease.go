@@ -44,7 +44,8 @@ func (r *reaper) outlastsLease(command, handle int, onEnd func(unix.WaitStatus))
 	for {
 		_, _ = unix.Poll(watched, leasePollMillis) // A signal only makes it look sooner.
 		ended := false
-		if reap(command, unix.WNOHANG, func(status unix.WaitStatus) { ended = true; onEnd(status) }); ended {
+		reap(command, unix.WNOHANG, func(status unix.WaitStatus) { ended = true; onEnd(status) })
+		if ended {
 			return false
 		}
 		now := Now()

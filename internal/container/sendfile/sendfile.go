@@ -122,11 +122,13 @@ func (c *call) perform() (sent int64, err error) {
 	if !c.waits() { // so the thread's ID may have been another's
 		return 0, unix.ESRCH
 	}
-	if c.socket, err = unix.PidfdGetfd(thread, int(int32(c.Args[0])), 0); err != nil {
+	c.socket, err = unix.PidfdGetfd(thread, int(int32(c.Args[0])), 0)
+	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(c.socket) }()
-	if c.file, err = unix.PidfdGetfd(thread, int(int32(c.Args[1])), 0); err != nil {
+	c.file, err = unix.PidfdGetfd(thread, int(int32(c.Args[1])), 0)
+	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(c.file) }()

@@ -60,7 +60,8 @@ func (c *cache) load(put func(key string, value []byte) error) (whole bool, err 
 	var damage error
 	for line := range bytes.Lines(data[:bytes.LastIndexByte(data, '\n')+1]) {
 		key, value, err := unseal(line)
-		if latest[key] = value; err != nil {
+		latest[key] = value
+		if err != nil {
 			delete(latest, key) // a mirror must not go back to an earlier line
 			damage = cmp.Or(damage, fmt.Errorf("%.80q: %w", key, err))
 		}

@@ -125,7 +125,8 @@ func (c *Catalog) connect(ctx context.Context) (*session, error) {
 		go func() {
 			s, err := c.dial(ctx, endpoint)
 			if err == nil {
-				if s.member, _, err = s.probe(race); err != nil {
+				s.member, _, err = s.probe(race)
+				if err != nil {
 					s.end(err)
 					err = fmt.Errorf("%s: %w", endpoint, err)
 				}

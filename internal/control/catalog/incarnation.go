@@ -161,7 +161,8 @@ func (s Service) with(other Service) (_ Service, news bool) {
 		}
 		return 1
 	})
-	if heads[0].Rivals = nil; len(heads) > 1 {
+	heads[0].Rivals = nil
+	if len(heads) > 1 {
 		heads[0].Rivals = slices.Clone(heads[1:])
 	}
 	return heads[0], news

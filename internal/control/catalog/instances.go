@@ -191,7 +191,8 @@ func (m *Mirror) putInstance(s Service) error {
 			m.instances[name] = record
 			m.notifyOf(name)
 		}
-		if m.mu.Unlock(); isCurrent {
+		m.mu.Unlock()
+		if isCurrent {
 			return nil
 		}
 	}

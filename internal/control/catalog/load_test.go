@@ -82,7 +82,8 @@ func createMany(t *testing.T, c *catalog.Catalog, n int) []catalog.Service {
 		creating.Go(func() {
 			for i := worker; i < n; i += 16 {
 				var err error
-				if records[i], err = c.Create(t.Context(), "", declare(fmt.Sprint("s", i)), "", "a"); err != nil {
+				records[i], err = c.Create(t.Context(), "", declare(fmt.Sprint("s", i)), "", "a")
+				if err != nil {
 					t.Error(err)
 				}
 			}

@@ -21,7 +21,8 @@ func TestAMirrorMergesWhatARestoredCatalogHasLost(t *testing.T) {
 	before := time.Now()
 	restore()
 	wantStored(t, cluster, "moved", func(stored catalog.Service) bool { return stored.Voting.Index == 9 })
-	if awaitOpen(t, c); c.ConnectedFor() > time.Since(before) {
+	awaitOpen(t, c)
+	if c.ConnectedFor() > time.Since(before) {
 		t.Error("the connection is older than the member that it leads to")
 	}
 }

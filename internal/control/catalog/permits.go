@@ -53,7 +53,8 @@ func tryGrant(ctx context.Context, client *clientv3.Client, p placement.Permit) 
 	if verdict == placement.Refused {
 		return conflictf("other copies hold the permits for %s and %s, or the room on %s", p.From, p.To, p.Node)
 	}
-	if p.Queued = verdict == placement.NextInLine; own.lease != clientv3.NoLease && !own.Queued {
+	p.Queued = verdict == placement.NextInLine
+	if own.lease != clientv3.NoLease && !own.Queued {
 		_, err = client.KeepAliveOnce(ctx, own.lease)
 	} else {
 		err = putPermit(ctx, client, p, revision)

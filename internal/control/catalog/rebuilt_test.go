@@ -275,7 +275,8 @@ func TestARecordOfALostReleaseGivesWayToTheNextOfItsNumber(t *testing.T) {
 		}
 	}
 	// A leader publishes until the record shows what it has, so what JSON does not keep must not count.
-	if p.Spec.Env = map[string]string{}; !record.Shows(p) {
+	p.Spec.Env = map[string]string{}
+	if !record.Shows(p) {
 		t.Error("the record does not show what was published")
 	}
 }

@@ -108,7 +108,8 @@ func TestASealedCatalogServesWhatItHasAndCreatesEndsAndDeniesNothing(t *testing.
 			t.Error("a mirror of a sealed catalog claims to have all nodes and services")
 		}
 		_, err := c.Create(ctx, "mallory", declare("thief", "till.example"), "", "a")
-		if wantSealed(t, "a deploy", err); err == nil || !strings.Contains(err.Error(), "[b]") {
+		wantSealed(t, "a deploy", err)
+		if err == nil || !strings.Contains(err.Error(), "[b]") {
 			t.Errorf("the refusal does not name the node: %v", err)
 		}
 		_, err = c.Lookup("till.example")
@@ -164,7 +165,8 @@ func TestACatalogOfThePreviousReleaseIsOpenThoughANodeIsDown(t *testing.T) {
 	for _, newDisk := range []bool{false, true} {
 		cluster, config, _, _ := pair(t)
 		testkit.Must(rawClient(t, cluster).Delete(t.Context(), catalog.SealKey))
-		if config.Founding = false; newDisk {
+		config.Founding = false
+		if newDisk {
 			config.CacheDir = t.TempDir()
 		}
 		a, _ := follow(t, config)
@@ -255,7 +257,8 @@ func TestANodeThatReturnsToAnUnsealedCatalogSealsItOnlyIfItKnowsMore(t *testing.
 		a, _ := follow(t, aConfig)
 		unseal(t, a, "b", "down")
 		b, _ := follow(t, bConfig)
-		if await(t, "the catalog answers", b.Connected); b.Sealed() != knowsMore {
+		await(t, "the catalog answers", b.Connected)
+		if b.Sealed() != knowsMore {
 			t.Errorf("it knows more: %v, and the catalog is sealed: %v", knowsMore, b.Sealed())
 		}
 		if knowsMore {

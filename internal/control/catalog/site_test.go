@@ -39,7 +39,8 @@ func TestANodeTakesNoVoteToAnotherNodesSite(t *testing.T) {
 	a = catalog.Open(empty)
 	stop = testkit.Run(t, a.Run)
 	await(t, "a node with a new disk is judged", func() bool { return len(refused) > 0 || a.Connected() })
-	if stop(); len(a.Nodes()) > 0 {
+	stop()
+	if len(a.Nodes()) > 0 {
 		t.Error("with a new disk it has come to b's site, and knows its peers")
 	}
 

@@ -115,7 +115,8 @@ func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*ten
 				return nil, sealed
 			}
 			if record = record.Succeeding(before); sealed != nil {
-				if record.Revision = before.Revision; !record.Equal(before.Without(record.Revoked)) {
+				record.Revision = before.Revision
+				if !record.Equal(before.Without(record.Revoked)) {
 					return nil, sealed
 				}
 			}

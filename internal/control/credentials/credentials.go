@@ -184,10 +184,12 @@ func LoadNode(dir string) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	if n.SecretsKey = bytes.TrimSpace(shared[secretsKeyFile]); !n.reloadTokenHash() {
+	n.SecretsKey = bytes.TrimSpace(shared[secretsKeyFile])
+	if !n.reloadTokenHash() {
 		return nil, fmt.Errorf("load credentials: %s does not hold a SHA-256 hash", filepath.Join(dir, tokenHashFile))
 	}
-	if n.Signer, err = pki.LoadAuthority(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	n.Signer, err = pki.LoadAuthority(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return n, nil
@@ -197,7 +199,8 @@ func LoadNode(dir string) (*Node, error) {
 func (n *Node) Shared() (shared Shared, err error) {
 	shared = Shared{}
 	for _, name := range sharedFiles {
-		if shared[name], err = os.ReadFile(filepath.Join(n.Dir, name)); err != nil {
+		shared[name], err = os.ReadFile(filepath.Join(n.Dir, name))
+		if err != nil {
 			return nil, err
 		}
 	}

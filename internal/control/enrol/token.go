@@ -106,7 +106,8 @@ func ParseToken(text string) (t Token, err error) {
 			t.Addresses = append(t.Addresses, field)
 		}
 	}
-	if t.ExpiresAt, err = strconv.ParseInt(fields[2], 10, 64); err != nil || t.checkNames() != nil {
+	t.ExpiresAt, err = strconv.ParseInt(fields[2], 10, 64)
+	if err != nil || t.checkNames() != nil {
 		return t, errMalformedToken
 	}
 	return t, nil

@@ -221,7 +221,8 @@ func (c Config) awaitSuperseded(ctx context.Context, server *etcdserver.EtcdServ
 		counts, established := map[string]int{}, slices.ContainsFunc(server.Cluster().Members(), hasStarted)
 		for _, a := range c.askOthers(ctx) {
 			established = established || a.generation == own && a.established()
-			if counts[a.generation]++; a.generation == own || !a.established() || 2*counts[a.generation] <= len(c.Cluster) {
+			counts[a.generation]++
+			if a.generation == own || !a.established() || 2*counts[a.generation] <= len(c.Cluster) {
 				continue
 			}
 			if c.awaits(a) || len(c.EnterThrough) > 0 {

@@ -85,7 +85,8 @@ func (j *Judge) Health(now time.Duration) Health {
 		// Sudden trouble counts in full as soon as it has brought a verdict.
 		h.Strain = min(max(h.Strain, j.own.Stalls[0].share(), strainPerLoss*j.own.Losses[0].share()), 1)
 	}
-	if h.Peak = max(h.Strain, j.peak); h.Peak < leastStrain && !h.Limps() {
+	h.Peak = max(h.Strain, j.peak)
+	if h.Peak < leastStrain && !h.Limps() {
 		h = Health{}
 	}
 	h.Forecast = j.theft.forecast()

@@ -110,12 +110,14 @@ func TestOnlyTheNodeInTroubleLimpsAndItRecovers(t *testing.T) {
 				f := newFleet(t, nodes)
 				f.run(time.Minute)
 				c.strike(f, 0, c.share)
-				if f.run(c.within); !f.limped[0] {
+				f.run(c.within)
+				if !f.limped[0] {
 					t.Fatalf("it does not limp after %v", c.within)
 				}
 				f.run(5 * time.Minute)
 				c.strike(f, 0, 0)
-				if f.run(RecoverAfter + 5*time.Second); len(f.limped) > 1 || f.judges[0].Why(f.now) != "" {
+				f.run(RecoverAfter + 5*time.Second)
+				if len(f.limped) > 1 || f.judges[0].Why(f.now) != "" {
 					t.Errorf("%v have limped, and the first still says %q", f.limped, f.judges[0].Why(f.now))
 				}
 			})
@@ -141,7 +143,8 @@ func TestNobodyLimpsUnlessAMoveWouldHelp(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t, 3)
 			strike(f)
-			if f.run(time.Hour); len(f.limped) > 0 {
+			f.run(time.Hour)
+			if len(f.limped) > 0 {
 				t.Errorf("%v have limped", f.limped)
 			}
 		})
@@ -158,7 +161,8 @@ func troubledByLoad(t *testing.T) []*fleet {
 func TestTroubleThatFollowsTheLoadMovesItEverMoreRarely(t *testing.T) {
 	for _, f := range troubledByLoad(t) {
 		for i, until := range []time.Duration{time.Minute, 11 * time.Minute, 71 * time.Minute, 131 * time.Minute} {
-			if f.run(until - f.now); f.moves != i+1 {
+			f.run(until - f.now)
+			if f.moves != i+1 {
 				t.Errorf("the load moved %d times in %v", f.moves, until)
 			}
 		}
@@ -185,7 +189,8 @@ func TestEachOfSeveralLimpsInTurnIsFoundAsSoonAsTheFirst(t *testing.T) {
 func TestASecondNodeCanLimpBesideTheFirst(t *testing.T) {
 	f := newFleet(t, 5)
 	f.stalled = func(node int) float64 { return when(node == 0 || node == 1 && f.now > 20*time.Second, 0.5) }
-	if f.run(time.Minute); f.busy != 2 {
+	f.run(time.Minute)
+	if f.busy != 2 {
 		t.Errorf("the load is at node %d", f.busy)
 	}
 }
@@ -193,7 +198,8 @@ func TestASecondNodeCanLimpBesideTheFirst(t *testing.T) {
 func TestANodeThatIsMostlyStalledLimpsAmongNoisyPeers(t *testing.T) {
 	f := newFleet(t, 5)
 	f.stalled = func(node int) float64 { return 0.25 + when(node == 0, 0.45) }
-	if f.run(20 * time.Second); !f.limped[0] || len(f.limped) != 1 {
+	f.run(20 * time.Second)
+	if !f.limped[0] || len(f.limped) != 1 {
 		t.Errorf("%v limped", f.limped)
 	}
 }
@@ -202,10 +208,12 @@ func TestTwoLossySitesDoNotHideEachOther(t *testing.T) {
 	for _, nodes := range []int{5, 7} {
 		f := newFleet(t, nodes)
 		f.lost = func(from, to int) float64 { return when(from < 2 || to < 2, 0.15) }
-		if f.run(15 * time.Second); !f.limped[0] || !f.limped[1] {
+		f.run(15 * time.Second)
+		if !f.limped[0] || !f.limped[1] {
 			t.Errorf("among %d, only %v limp", nodes, f.limped)
 		}
-		if f.run(10 * time.Minute); len(f.limped) > 2 {
+		f.run(10 * time.Minute)
+		if len(f.limped) > 2 {
 			t.Errorf("among %d, %v have limped", nodes, f.limped)
 		}
 	}
@@ -214,7 +222,8 @@ func TestTwoLossySitesDoNotHideEachOther(t *testing.T) {
 func TestAPrimaryStaysOnTheSmallerSideOfALossyOcean(t *testing.T) {
 	f := newFleet(t, 5)
 	f.lost = func(from, to int) float64 { return when((from < 2) != (to < 2), 0.15) }
-	if f.run(10 * time.Minute); len(f.limped) > 0 {
+	f.run(10 * time.Minute)
+	if len(f.limped) > 0 {
 		t.Errorf("%v have limped", f.limped)
 	}
 }
@@ -226,7 +235,8 @@ func TestANodeThatLosesOnlyWhatIsSentToItLimps(t *testing.T) {
 	}
 	f := newFleet(t, 5)
 	f.lost = func(_, to int) float64 { return when(to == 0, 0.15) }
-	if f.run(2 * time.Minute); !f.limped[0] {
+	f.run(2 * time.Minute)
+	if !f.limped[0] {
 		t.Error("it does not limp")
 	}
 }
@@ -236,7 +246,8 @@ func TestTroubleThatFollowsTheLoadMovesItOnce(t *testing.T) {
 		return
 	}
 	for _, f := range troubledByLoad(t) {
-		if f.run(20 * time.Minute); f.moves != 1 {
+		f.run(20 * time.Minute)
+		if f.moves != 1 {
 			t.Errorf("the load moved %d times", f.moves)
 		}
 	}

@@ -48,7 +48,8 @@ type Windows [len(windowSeconds)]Window
 func windowOf(seconds []Second, count func(Second) Count) (w Window) {
 	for _, second := range seconds {
 		c := count(second)
-		if w.Count = w.Plus(c); c.Bad > 0 {
+		w.Count = w.Plus(c)
+		if c.Bad > 0 {
 			w.BadSeconds++
 		}
 	}

@@ -48,7 +48,8 @@ func TestAPrimaryFleesOnceItsClientsHavePaidForTheMove(t *testing.T) {
 func TestWaitsFromBeforeTheFirstLookOrADeployCountForNothing(t *testing.T) {
 	var toll Toll
 	for second, waits := range []Waits{{1e6, 1e6, 1e6 * time.Second, 1e6 * time.Second}, {}, {10, 10, 0, 0}} {
-		if toll.Observe(time.Unix(int64(second), 0), waits, 0, 0.9); toll.PaysForFlight(0) {
+		toll.Observe(time.Unix(int64(second), 0), waits, 0, 0.9)
+		if toll.PaysForFlight(0) {
 			t.Errorf("it flees after %+v", waits)
 		}
 	}
@@ -64,7 +65,8 @@ func TestSevereTroubleCripplesANodeWithinFiveSeconds(t *testing.T) {
 		var now time.Duration
 		for _, s := range append(slices.Repeat([]Second{second(0, 0)}, 60), slices.Repeat([]Second{trouble}, 5)...) {
 			now += time.Second
-			if peer.Observe(now, second(0, 0)); judge.Observe(now, s) {
+			peer.Observe(now, second(0, 0))
+			if judge.Observe(now, s) {
 				judge.Compare(now, []Signs{peer.Signs(now, "a")})
 			}
 		}

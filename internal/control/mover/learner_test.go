@@ -50,7 +50,8 @@ func TestALostVoterIsReplacedWhileAHandoverWaitsForItsTransferee(t *testing.T) {
 	w.TransfereeCold = true
 	w.settle()
 	w.at("c1").Down = ReplaceVoterAfter
-	if w.settle(); !w.Redundant() {
+	w.settle()
+	if !w.Redundant() {
 		t.Errorf("the group is %q, and c1 is lost", w.shape())
 	}
 }
@@ -63,7 +64,8 @@ func TestAWitnessIsNotDroppedForItsNeighboursSlowLinkWhileItJoins(t *testing.T) 
 		{Name: "d1", Site: "d", Member: true, Joining: true, Down: 1, RTT: 5 * time.Millisecond},
 		{Name: "d2", Site: "d", RTT: 100 * time.Millisecond},
 	}}
-	if g.LevelSites(); Next(g).Action != Wait {
+	g.LevelSites()
+	if Next(g).Action != Wait {
 		t.Errorf("the step is %+v", Next(g))
 	}
 }

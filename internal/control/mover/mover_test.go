@@ -117,7 +117,8 @@ func (w *world) shape() string {
 
 func (w *world) expect(shape string) {
 	w.t.Helper()
-	if w.settle(); w.shape() != shape || w.Plan != (Plan{}) {
+	w.settle()
+	if w.shape() != shape || w.Plan != (Plan{}) {
 		w.t.Fatalf("the group is %q with plan %+v, want %q, after:\n%s", w.shape(), w.Plan, shape, strings.Join(w.steps, "\n"))
 	}
 }
@@ -125,7 +126,8 @@ func (w *world) expect(shape string) {
 func (w *world) ask(verb Verb, site id.Site) {
 	w.t.Helper()
 	var err error
-	if w.Plan, err = w.Resolve(Request{Verb: verb, Site: site}); err != nil {
+	w.Plan, err = w.Resolve(Request{Verb: verb, Site: site})
+	if err != nil {
 		w.t.Fatalf("%s at %s: %v", verb, site, err)
 	}
 }
@@ -160,7 +162,8 @@ func TestAnExchangeNeverExceedsTheLimitOnCopies(t *testing.T) {
 	w.expect("a1:P b1:V c1:W d1:C")
 	w.Plan = Plan{Drop: "b1", Add: "e1"}
 	for w.step() != Rest {
-		if w.catchUp(); w.count(Node.isFull) > w.MaxCopies || len(w.steps) > 100 {
+		w.catchUp()
+		if w.count(Node.isFull) > w.MaxCopies || len(w.steps) > 100 {
 			t.Fatalf("the group is %q", w.shape())
 		}
 	}
@@ -239,7 +242,8 @@ func TestTheQuorumChangesSidesWithThePrimary(t *testing.T) {
 	w.settle()
 	w.ask(MovePrimary, "y")
 	for w.step() != HandOver {
-		if w.catchUp(); !w.at("b1").Voter || w.count(Node.isVoter) == 4 && !w.at("c1").Voter {
+		w.catchUp()
+		if !w.at("b1").Voter || w.count(Node.isVoter) == 4 && !w.at("c1").Voter {
 			t.Fatalf("the old primary's commits need a distant voter in %q", w.shape())
 		}
 	}
@@ -257,7 +261,8 @@ func TestAHandoverWaitsAWhileForTheGroupToAllowItsSwap(t *testing.T) {
 		w.settle()
 		w.ask(MovePrimary, "y")
 		hinder(w)
-		if w.settle(); w.shape() != "a1:P b1:V c1:w x1:w y1:V" {
+		w.settle()
+		if w.shape() != "a1:P b1:V c1:w x1:w y1:V" {
 			t.Errorf("while it waits for %s the group is %q", name, w.shape())
 		}
 		w.TransfereeWaited = ArrangeFor
@@ -270,7 +275,8 @@ func TestAHandoverWaitsForTheTransfereesIndex(t *testing.T) {
 	w.settle()
 	w.ask(MovePrimary, "y")
 	w.TransfereeCold = true
-	if w.settle(); w.shape() != "a1:P b1:V c1:W x1:w y1:C" {
+	w.settle()
+	if w.shape() != "a1:P b1:V c1:W x1:w y1:C" {
 		t.Errorf("meanwhile the group is %q", w.shape())
 	}
 	w.TransfereeCold = false
@@ -387,15 +393,18 @@ func TestAFillingLogHastensTheReplacementOfALostCopy(t *testing.T) {
 	w.expect("a1:P b1:V c1:W")
 
 	w.LogFilling, w.at("c1").NoRoom = true, true
-	if w.expect("a1:P b1:V c1:W"); !w.CannotRepair() {
+	w.expect("a1:P b1:V c1:W")
+	if !w.CannotRepair() {
 		t.Error("the group hopes for a copy that no disk has room for")
 	}
 	w.LogFilling, w.at("c1").BarelyFits = false, true
-	if w.UseTightDisks(); !w.at("c1").NoRoom {
+	w.UseTightDisks()
+	if !w.at("c1").NoRoom {
 		t.Error("a tight disk is used before it is needed")
 	}
 	w.LogFilling = true
-	if w.UseTightDisks(); w.CannotRepair() {
+	w.UseTightDisks()
+	if w.CannotRepair() {
 		t.Error("the group overlooks a disk where a copy barely fits")
 	}
 	w.expect("a1:P b1:V c1:V")
@@ -473,7 +482,8 @@ func TestADropIsAbandonedOnceItsCopyIsNeeded(t *testing.T) {
 	w.settle()
 	w.ask(DropCopyAt, "b")
 	w.at("c1").NoRoom, w.at("d1").Down = true, ForgetCopyAfter
-	if w.settle(); w.Plan != (Plan{}) || !w.at("b1").HasCopy {
+	w.settle()
+	if w.Plan != (Plan{}) || !w.at("b1").HasCopy {
 		t.Errorf("the group is %q with plan %+v", w.shape(), w.Plan)
 	}
 }

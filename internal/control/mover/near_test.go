@@ -28,7 +28,8 @@ func (w *world) settleWithout(slow id.Node) {
 
 func TestAMoveGetsANearVoterBesideACopyInTransit(t *testing.T) {
 	w := movingOverseas(t, "y2")
-	if w.settleWithout("y1"); w.Primary != "z1" || !w.hasVoterAt("y") {
+	w.settleWithout("y1")
+	if w.Primary != "z1" || !w.hasVoterAt("y") {
 		t.Fatalf("meanwhile the group is %q", w.shape())
 	}
 	w.expect("a1:V b1:C y1:V z1:P")
@@ -36,7 +37,8 @@ func TestAMoveGetsANearVoterBesideACopyInTransit(t *testing.T) {
 
 func TestAMoveWaitsForTheCopyOfItsOnlyNearVoter(t *testing.T) {
 	w := movingOverseas(t)
-	if w.settleWithout("y1"); w.shape() != "a1:P b1:V c1:W y1:C z1:C" {
+	w.settleWithout("y1")
+	if w.shape() != "a1:P b1:V c1:W y1:C z1:C" {
 		t.Fatalf("meanwhile the group is %q", w.shape())
 	}
 	w.expect("a1:C b1:C c1:W y1:V z1:P")
@@ -45,7 +47,8 @@ func TestAMoveWaitsForTheCopyOfItsOnlyNearVoter(t *testing.T) {
 func TestAPrimaryThatMustLeaveWaitsForNoNearVoter(t *testing.T) {
 	w := movingOverseas(t)
 	w.at("a1").Draining = true
-	if w.settleWithout("y1"); w.Primary != "z1" {
+	w.settleWithout("y1")
+	if w.Primary != "z1" {
 		t.Fatalf("the group is %q", w.shape())
 	}
 }
@@ -55,7 +58,8 @@ func TestThePlannersMoveIsAbandonedIfItsNearVoterNeverCatchesUp(t *testing.T) {
 	w.at("y1").Full = false
 	w.settleWithout("y1")
 	w.TransfereeWaited = ArrangeFor
-	if w.settleWithout("y1"); w.Primary != "a1" || w.Plan != (Plan{}) {
+	w.settleWithout("y1")
+	if w.Primary != "a1" || w.Plan != (Plan{}) {
 		t.Fatalf("the group is %q, with the plan %+v", w.shape(), w.Plan)
 	}
 }
@@ -64,7 +68,8 @@ func TestASuccessorSoonHasAVoterBesideTheLostPrimary(t *testing.T) {
 	w := movingOverseas(t, "z2")
 	w.expect("a1:C b1:C c1:W y1:V z1:P")
 	w.Primary, w.at("z1").Down = "y1", ReplaceNearVoterAfter
-	if w.settleWithout("z1"); !w.hasVoterAt("z") || w.count(Node.isVoter) != 3 {
+	w.settleWithout("z1")
+	if !w.hasVoterAt("z") || w.count(Node.isVoter) != 3 {
 		t.Fatalf("the group is %q", w.shape())
 	}
 }
@@ -73,7 +78,8 @@ func TestASuccessorSoonHasAVoterBesideACopyInTransit(t *testing.T) {
 	w := movingOverseas(t, "y2")
 	w.at("z1").Voter, w.at("b1").Voter = true, false
 	w.Primary, w.Plan, w.at("a1").Down = "z1", Plan{}, ReplaceNearVoterAfter
-	if w.settleWithout("y1"); !w.hasVoterAt("y") || w.count(Node.isVoter) != 3 {
+	w.settleWithout("y1")
+	if !w.hasVoterAt("y") || w.count(Node.isVoter) != 3 {
 		t.Fatalf("the group is %q", w.shape())
 	}
 }
@@ -89,7 +95,8 @@ func TestFarVotersAreExchangedOnlyOnceBothStepsCanFollowAtOnce(t *testing.T) {
 	w.expect("a1:P b1:V m1:W")
 
 	w.at("b1").Unrecorded, w.at("z1").Unrecorded, w.at("m1").Down = true, true, ReplaceVoterAfter
-	if w.settle(); !w.at("z1").Voter {
+	w.settle()
+	if !w.at("z1").Voter {
 		t.Errorf("a repair waits for the catalog: the group is %q", w.shape())
 	}
 }

@@ -50,11 +50,13 @@ func TestNoVoteGoesBesideOneThatMustStay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := withoutTheCatalog(t)
 			want(w)
-			if w.settle(); w.at("a2").Voter || w.at("b2").Voter {
+			w.settle()
+			if w.at("a2").Voter || w.at("b2").Voter {
 				t.Fatalf("the group is %q, after %q", w.shape(), w.steps)
 			}
 			w.CatalogDown, w.at("c1").Unrecorded = false, false
-			if w.settle(); w.at("a2").Voter == w.at("b2").Voter || w.count(Node.isVoter) != 3 {
+			w.settle()
+			if w.at("a2").Voter == w.at("b2").Voter || w.count(Node.isVoter) != 3 {
 				t.Errorf("with the catalog back the group is %q, after %q", w.shape(), w.steps)
 			}
 		})
@@ -69,7 +71,8 @@ func TestASecondVoterAtASiteGivesWayToOneThatMustStay(t *testing.T) {
 		if w.Redundant() {
 			t.Errorf("%q passes for redundant", w.shape())
 		}
-		if w.settle(); w.at("b2").Voter || !w.at("b1").Voter {
+		w.settle()
+		if w.at("b2").Voter || !w.at("b1").Voter {
 			t.Errorf("the group is %q, after %q", w.shape(), w.steps)
 		}
 	}
@@ -102,7 +105,8 @@ func TestAnUnfitPrimaryHandsOverWithoutTheCatalog(t *testing.T) {
 	w := withoutTheCatalog(t)
 	*w.at("a2") = Node{Name: "a2", Site: "a", Member: true, Full: true, HasCopy: true, CaughtUp: true, Unrecorded: true}
 	w.at("a1").Draining, w.at("a1").Unfit = true, "it cannot run the app"
-	if w.settle(); w.Primary != "b1" {
+	w.settle()
+	if w.Primary != "b1" {
 		t.Errorf("the group is %q, after %q", w.shape(), w.steps)
 	}
 }

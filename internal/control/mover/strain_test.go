@@ -27,7 +27,8 @@ func TestAStrainedCopyLendsItsVoteOnlyIfAnotherCopyCanVote(t *testing.T) {
 	w.expect("a1:P b1:V x1:W y1:C")
 	w.at("b1").Health = strained(0.5)
 	for range 10 {
-		if w.step(); w.count(func(n Node) bool { return n.Voter && n.HasCopy }) <= w.F {
+		w.step()
+		if w.count(func(n Node) bool { return n.Voter && n.HasCopy }) <= w.F {
 			t.Fatalf("the group is %q", w.shape())
 		}
 		w.catchUp()
@@ -58,7 +59,8 @@ func TestANodeThatWouldBeAsStrainedWithTheWorkIsNoRefuge(t *testing.T) {
 		w.Toll.Observe(time.Unix(second, 0), waits, 0, 0.3)
 	}
 	for forecast, want := range map[float64]bool{0: true, 0.3: false} {
-		if w.at("b1").Health.Forecast = forecast; w.IsRefuge(*w.at("b1")) != want {
+		w.at("b1").Health.Forecast = forecast
+		if w.IsRefuge(*w.at("b1")) != want {
 			t.Errorf("with a forecast of %v, IsRefuge is %t", forecast, !want)
 		}
 	}

@@ -57,7 +57,8 @@ func (cl *Client) Change(ctx context.Context, name string, request mover.Request
 		}
 		stall.Heed(c)
 		now := planProgress(reply.Plan, status, c)
-		if progress(now); !stall.Advances(now) && stall.Over() {
+		progress(now)
+		if !stall.Advances(now) && stall.Over() {
 			return fmt.Errorf("there has been no progress for %v (%s); the group goes on trying, and `driftwell status %s` and `driftwell events %[3]s` show how it stands",
 				stall.Patience, cmp.Or(status.Problem, now.Phase), name)
 		}

@@ -12,7 +12,8 @@ func TestACopyThatKeepsStartingOverIsNoProgress(t *testing.T) {
 		stall := NewStall(time.Minute)
 		for i, done := range []int64{0, 10, 20, 30, 0, 10, 30} {
 			time.Sleep(25 * time.Second)
-			if stall.Advances(Progress{Phase: "copying", Done: done}); stall.Over() != (i == 6) {
+			stall.Advances(Progress{Phase: "copying", Done: done})
+			if stall.Over() != (i == 6) {
 				t.Errorf("at step %d the wait is over: %t", i, stall.Over())
 			}
 		}

@@ -81,7 +81,8 @@ func (p *Planner) wishForCopies(s *survey, future *prospects) (best int) {
 			continue
 		}
 		more[len(more)-1] = site
-		if gains[site] = before - future.cost(more); gains[site] > least && s.copies >= s.MaxCopies && s.lost == nil {
+		gains[site] = before - future.cost(more)
+		if gains[site] > least && s.copies >= s.MaxCopies && s.lost == nil {
 			_, loss := p.leastMissed(s, future, site)
 			gains[site] -= loss
 		}

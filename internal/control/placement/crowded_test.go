@@ -29,7 +29,8 @@ func TestSomeBusyInstancesLeaveAMachineThatTheyCrowd(t *testing.T) {
 			}
 		}
 		for _, w := range instances {
-			if w.delay = 0; coresEach*primaries[w.Primary] > cores {
+			w.delay = 0
+			if coresEach*primaries[w.Primary] > cores {
 				w.delay = 10 * time.Second
 			}
 			if step, _ := w.run(map[id.Site]placement.Demand{"a1": {Writes: 50}}, time.Second); step.Kind == placement.Move {

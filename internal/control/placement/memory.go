@@ -81,7 +81,8 @@ type Orders struct {
 
 // Moved returns the orders after an operator's move, which takes any pin along.
 func (o Orders) Moved(now time.Time, to id.Site) Orders {
-	if o.HeldUntil = now.Add(HoldFor); o.Pin != "" {
+	o.HeldUntil = now.Add(HoldFor)
+	if o.Pin != "" {
 		o.Pin = to
 	}
 	return o

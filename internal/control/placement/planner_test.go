@@ -264,7 +264,8 @@ func TestTwoRegionsEarnTheirCopiesTogether(t *testing.T) {
 	w.planner.Took(w.Now, w.expect(demand, placement.AddCopy, "b1"))
 	w.node("b1").Holds = placement.Arriving
 	first := w.Now
-	if w.expect(demand, placement.AddCopy, "c1"); w.Now.Sub(first) > 2*time.Second {
+	w.expect(demand, placement.AddCopy, "c1")
+	if w.Now.Sub(first) > 2*time.Second {
 		t.Errorf("the second copy came %v after the first", w.Now.Sub(first))
 	}
 }
@@ -389,7 +390,8 @@ func TestDemandThatSwingsEveryFiveSecondsIsChasedOnlyBriefly(t *testing.T) {
 					continue
 				}
 				w.planner.Took(w.Now, step)
-				if w.node(step.Node).Holds = placement.Ready; step.Kind == placement.Move {
+				w.node(step.Node).Holds = placement.Ready
+				if step.Kind == placement.Move {
 					w.Primary = step.Node
 				}
 				changes = append(changes, fmt.Sprintf("at %d s: %s at %s", second, step.Kind, step.Node))

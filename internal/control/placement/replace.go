@@ -69,7 +69,8 @@ func (p *Planner) replaceCopy(s *survey, future *prospects) Step {
 			gains[site] -= loss
 		}
 	}
-	if p.replacements = p.replacements.renew(s, gains, s.rent()); len(p.replacements) == 0 {
+	p.replacements = p.replacements.renew(s, gains, s.rent())
+	if len(p.replacements) == 0 {
 		return Step{}
 	}
 	to := slices.Index(gains, slices.Max(gains))

@@ -95,10 +95,12 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 		return nil, false
 	}
 	var known bool
-	if s.primary, known = s.Network.index[s.Nodes[self].Site]; !known {
+	s.primary, known = s.Network.index[s.Nodes[self].Site]
+	if !known {
 		return nil, false
 	}
-	if s.pin, known = s.Network.index[pin]; !known {
+	s.pin, known = s.Network.index[pin]
+	if !known {
 		s.pin = -1
 	}
 	// These have the least drag of a node that may vote, by site.
@@ -114,7 +116,8 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 			s.lost = n
 		case !known:
 		case n.Holds >= Arriving:
-			if s.second[site] = n; s.holder[site] == nil || s.standing(n) > s.standing(s.holder[site]) {
+			s.second[site] = n
+			if s.holder[site] == nil || s.standing(n) > s.standing(s.holder[site]) {
 				s.holder[site], s.second[site] = n, s.holder[site]
 			}
 		case n.Usable && s.hasRoom(n, s.Nodes[self]) && (s.vacancy[site] == nil || roomier(n, s.vacancy[site])):
@@ -141,7 +144,8 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 		}
 	}
 	s.commit = commitTrips(s.Network, drag, s.F)
-	if s.commitNow = s.commit; !slices.Equal(drag, dragNow) {
+	s.commitNow = s.commit
+	if !slices.Equal(drag, dragNow) {
 		s.commitNow = commitTrips(s.Network, dragNow, s.F)
 	}
 	return s, s.holder[s.primary] != nil

@@ -481,7 +481,8 @@ func (b History) forgetOld(state State) History {
 		if b[i].State != state {
 			continue
 		}
-		if kept++; kept <= keepEach || b[i].Number == target.Number || b[i].Number == change.Number {
+		kept++
+		if kept <= keepEach || b[i].Number == target.Number || b[i].Number == change.Number {
 			next = i
 			continue
 		}

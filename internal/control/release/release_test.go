@@ -117,7 +117,8 @@ func TestEachStoredBookIsANewEdition(t *testing.T) {
 			t.Fatal(err)
 		}
 		testkit.Must(head.Seal())
-		if editions[testkit.Must(release.Revision(head))] = true; len(editions) != i+1 || !reflect.DeepEqual(testkit.Must(release.Load(head)), b) {
+		editions[testkit.Must(release.Revision(head))] = true
+		if len(editions) != i+1 || !reflect.DeepEqual(testkit.Must(release.Load(head)), b) {
 			t.Fatalf("after %d stores the editions are %v", i+1, editions)
 		}
 	}

@@ -85,7 +85,8 @@ func Stop(ctx context.Context, groups Groups, r Request) (Result, error) {
 	case err != nil && r.Archived:
 		result.Unarchived = err
 	case err == nil:
-		if result.Reported = &retired; r.Archived {
+		result.Reported = &retired
+		if r.Archived {
 			// The service has stopped, so it is better finished even if the asker has left.
 			result.Unarchived = s.eachGroup(context.WithoutCancel(ctx), s.flush, s.retireAndFlush)
 		}

@@ -24,7 +24,8 @@ func TestOnlyAGroupThatNeverSpreadIsStranded(t *testing.T) {
 	} {
 		replies := []reply{{Node: "a"}, {Node: "b"}}
 		replies[0].Value.Group.Stuck, replies[1].Value.Group.Members = true, []driver.MemberStatus{voter}
-		if edit(&replies[0], &replies[1]); showStranded(record, replies) != (doubt == "none") {
+		edit(&replies[0], &replies[1])
+		if showStranded(record, replies) != (doubt == "none") {
 			t.Errorf("it is misjudged with the doubt: %s", doubt)
 		}
 	}

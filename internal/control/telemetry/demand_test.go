@@ -108,7 +108,8 @@ func TestWithoutKeysOnlyAnswersCount(t *testing.T) {
 func TestKeysAreForgottenInAFlood(t *testing.T) {
 	c := newCounting()
 	for i := range 3 * maxGenerationKeys {
-		if c.gateways["tokyo"].Count(Attempt{Service: "shop", Write: true, Key: fmt.Sprint(i)}); i%maxReportedKeys == 0 {
+		c.gateways["tokyo"].Count(Attempt{Service: "shop", Write: true, Key: fmt.Sprint(i)})
+		if i%maxReportedKeys == 0 {
 			c.report("tokyo")
 		}
 	}
@@ -127,7 +128,8 @@ func TestACrowdThatIsMostlyRefusedIsSeenAtItsSizeAndPlace(t *testing.T) {
 			<-time.After(time.Duration(rng.Int64N(int64(time.Second))))
 			for site := home; ; {
 				a.Answered = rng.Float64() < 0.1
-				if c.gateways[site].Count(a); a.Answered || rng.Float64() < 0.25 {
+				c.gateways[site].Count(a)
+				if a.Answered || rng.Float64() < 0.25 {
 					return
 				}
 				<-time.After(time.Duration(25+rng.IntN(500)) * time.Millisecond)
@@ -152,7 +154,8 @@ func TestACrowdThatIsMostlyRefusedIsSeenAtItsSizeAndPlace(t *testing.T) {
 		clients.Wait()
 		for site, rate := range rates {
 			got, want := c.requests[site], rate*seconds
-			if t.Logf("%s: %+v of %g", site, got, want); math.Abs(got.Writes/(want/4)-1) > 0.01 || math.Abs(got.CopyReads/(want*3/4)-1) > 0.25 {
+			t.Logf("%s: %+v of %g", site, got, want)
+			if math.Abs(got.Writes/(want/4)-1) > 0.01 || math.Abs(got.CopyReads/(want*3/4)-1) > 0.25 {
 				t.Fail()
 			}
 		}

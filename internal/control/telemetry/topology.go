@@ -115,7 +115,8 @@ func keepLeast[K comparable](least map[K]time.Duration, key K, rtt time.Duration
 
 func (c *TopologyCache) vitals(context.Context, id.Node, struct{}) (vitals, error) {
 	v := vitals{Free: freeOfMachine(), RTT: map[id.Site]time.Duration{}}
-	if v.LimitReached = c.config.Limits.Reached(); v.LimitReached != "" {
+	v.LimitReached = c.config.Limits.Reached()
+	if v.LimitReached != "" {
 		v.Free.MemoryBytes = 0 // so that no copy is planned here
 	}
 	v.Free.DiskBytes, v.Free.CPUs = c.config.FreeDiskBytes(), c.idle.update(threads.ReadProcessors())

@@ -124,12 +124,14 @@ func (t Terms) Reserves(host string) bool {
 func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
 	var excess []string
 	size := func(field string, asked *int64, most int64) {
-		if *asked = cmp.Or(*asked, most); *asked > most {
+		*asked = cmp.Or(*asked, most)
+		if *asked > most {
 			excess = append(excess, fmt.Sprintf("%s is at most %s", field, spec.FormatSize(most)))
 		}
 	}
 	count := func(field string, asked *int, most int) {
-		if *asked = cmp.Or(*asked, most); *asked > most {
+		*asked = cmp.Or(*asked, most)
+		if *asked > most {
 			excess = append(excess, fmt.Sprintf("%s is at most %d", field, most))
 		}
 	}
@@ -137,7 +139,8 @@ func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
 		t.Resources.DiskBytes = t.InstanceDisk() // That bounds the ledger of each too, below.
 		count("instances.rate", &s.Instances.Rate, max(leastRateLimit, t.InstanceRoom()/fillSeconds))
 	}
-	if s.Resources.CPUs = cmp.Or(s.Resources.CPUs, t.Resources.CPUs); s.Resources.CPUs > t.Resources.CPUs {
+	s.Resources.CPUs = cmp.Or(s.Resources.CPUs, t.Resources.CPUs)
+	if s.Resources.CPUs > t.Resources.CPUs {
 		excess = append(excess, fmt.Sprintf("resources.cpus is at most %g", t.Resources.CPUs))
 	}
 	size("resources.memory", &s.Resources.MemoryBytes, t.Resources.MemoryBytes)

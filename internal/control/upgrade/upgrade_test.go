@@ -173,7 +173,8 @@ func TestANewClusterStartsAtTheNewestVersionThoughALaterNodeComesFirst(t *testin
 	c := newCluster(t, "later", "first")
 	later := c.open("later")
 	later.config.Founding = false
-	if c.connect(later); !c.connect(c.open("first")).isAtNewest() {
+	c.connect(later)
+	if !c.connect(c.open("first")).isAtNewest() {
 		t.Error("a new cluster is in the middle of an upgrade")
 	}
 }
@@ -218,7 +219,8 @@ func TestAVersionThatTheDiskRefusedIsSavedLater(t *testing.T) {
 	c := newCluster(t, "a")
 	a := c.upgraded("a")[0]
 	a.diskFails.Store(true)
-	if c.finish(a); a.Version() != version.Newest || a.saved.Load() != 0 {
+	c.finish(a)
+	if a.Version() != version.Newest || a.saved.Load() != 0 {
 		t.Fatalf("the node is at version %d, and has saved %d", a.Version(), a.saved.Load())
 	}
 	a.diskFails.Store(false)

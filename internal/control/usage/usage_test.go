@@ -63,7 +63,8 @@ func TestAnAppsFiguresOutlastItsContainersForAWhile(t *testing.T) {
 	if got := m.Apps()["shop"]; got.CPUs != 0 || got.MemoryBytes != 0 || got.CPUSeconds != 5 {
 		t.Errorf("once it has stopped: %+v", got)
 	}
-	if m.Add(lastOfJanuary, time.Hour, nil); len(m.Apps()) > 0 {
+	m.Add(lastOfJanuary, time.Hour, nil)
+	if len(m.Apps()) > 0 {
 		t.Errorf("much later: %+v", m.Apps())
 	}
 }

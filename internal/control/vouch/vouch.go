@@ -80,7 +80,8 @@ func Give(ctx context.Context, peers *peer.Mesh, word Word) (map[id.Node]Answer,
 			answer, err := peer.CallJSON[Answer](ctx, peers, node, method, word)
 			mu.Lock()
 			defer mu.Unlock()
-			if answers[node] = answer; err != nil {
+			answers[node] = answer
+			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", node, err))
 			}
 		})

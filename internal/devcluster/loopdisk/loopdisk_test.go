@@ -103,7 +103,8 @@ func TestFillAndFree(t *testing.T) {
 		t.Errorf("a write to a full disk gave %v", err)
 	}
 	var image unix.Stat_t
-	if check(t, unix.Stat(d.image(), &image)); image.Blocks*512 > 64<<20 {
+	check(t, unix.Stat(d.image(), &image))
+	if image.Blocks*512 > 64<<20 {
 		t.Errorf("the image takes %d bytes of the host's disk", image.Blocks*512)
 	}
 	check(t, d.Free())

@@ -55,7 +55,8 @@ func (c *clock) sleepThen(ctx context.Context, until time.Time, first func()) er
 	s := &sleeper{until: until, first: first, wake: make(chan struct{})}
 	c.mu.Lock()
 	i, _ := slices.BinarySearchFunc(c.sleepers, until, func(other *sleeper, until time.Time) int { return other.until.Compare(until) })
-	if c.sleepers = slices.Insert(c.sleepers, i, s); i == 0 {
+	c.sleepers = slices.Insert(c.sleepers, i, s)
+	if i == 0 {
 		c.arm()
 	}
 	c.mu.Unlock()

@@ -92,7 +92,8 @@ func (f *flow) collect(ctx context.Context) {
 		if err != nil || f.window.Acquire(ctx, p.weight()) != nil {
 			return
 		}
-		if f.push(p); len(data) == 0 {
+		f.push(p)
+		if len(data) == 0 {
 			return
 		}
 	}

@@ -240,7 +240,8 @@ func TestALinkIsSharedFairly(t *testing.T) {
 		}
 		var sent time.Time
 		sent, s.queued = l.reserve(&s.share, s.size, now)
-		if s.next = now.Add(s.pause); s.queued {
+		s.next = now.Add(s.pause)
+		if s.queued {
 			s.next = later(s.next, sent)
 		}
 		s.bytes, s.worst = s.bytes+s.size, max(s.worst, sent.Sub(now))

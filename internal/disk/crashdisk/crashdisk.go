@@ -43,7 +43,8 @@ func FailAfter(n int, err error) Fault {
 		if op == Read {
 			return nil
 		}
-		if n--; n < 0 {
+		n--
+		if n < 0 {
 			return err
 		}
 		return nil

@@ -125,12 +125,14 @@ func (v *evidence) update(calls *Calls) (stalled bool) {
 	case v.probe == nil:
 		v.prompt = 0
 	case notify.Closed(v.probe.done):
-		if v.probe = nil; v.probeTicks == 0 {
+		v.probe = nil
+		if v.probeTicks == 0 {
 			v.prompt++
 		}
 		return v.probeTicks >= stallTicks
 	default:
-		if v.probeTicks, v.prompt = v.probeTicks+1, 0; otherWriteEnded { // The disk is only slow so far.
+		v.probeTicks, v.prompt = v.probeTicks+1, 0
+		if otherWriteEnded { // The disk is only slow so far.
 			v.allowedTicks = max(v.allowedTicks, v.probeTicks+stallTicks)
 		}
 	}

@@ -32,7 +32,8 @@ func withEarly(t *testing.T, test func(t *testing.T, s *earlyScene)) {
 			FS: s.probes, Path: "probe", Timeout: 10 * time.Second, Calls: &s.calls, Requests: &s.requests,
 			OthersCanServe: func(context.Context) bool { return !s.othersAreSlow.Load() },
 			OnChange: func(hung bool) {
-				if s.hung.Store(hung); hung {
+				s.hung.Store(hung)
+				if hung {
 					s.withdrawals.Add(1)
 				}
 			},
@@ -63,10 +64,12 @@ func TestAHangIsFoundEarlyWhileARequestWaits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withEarly(t, func(t *testing.T, s *earlyScene) {
 				hang(s)
-				if time.Sleep(2300 * time.Millisecond); !s.hung.Load() {
+				time.Sleep(2300 * time.Millisecond)
+				if !s.hung.Load() {
 					t.Fatal("the disk does not count as hung")
 				}
-				if time.Sleep(4 * time.Second); s.hung.Load() {
+				time.Sleep(4 * time.Second)
+				if s.hung.Load() {
 					t.Fatal("the stall is over, and the disk still counts as hung")
 				}
 				for range 50 {
@@ -88,7 +91,8 @@ func TestAHangIsFoundEarlyThoughTheDiskHasStalledBefore(t *testing.T) {
 	withEarly(t, func(t *testing.T, s *earlyScene) {
 		for i, stall := range []time.Duration{5 * time.Second, 30 * time.Second} {
 			s.probes.delay.Store(int64(stall))
-			if time.Sleep(5 * time.Second); s.withdrawals.Load() <= int64(i) {
+			time.Sleep(5 * time.Second)
+			if s.withdrawals.Load() <= int64(i) {
 				t.Errorf("hang %d is not found early", i+1)
 			}
 			s.probes.delay.Store(0)
@@ -123,7 +127,8 @@ func TestNoEarlyVerdictOnADiskThatMayOnlyBeSlowOrWhereItWouldNotHelp(t *testing.
 			withEarly(t, func(t *testing.T, s *earlyScene) {
 				s.probes.delay.Store(int64(test.probe))
 				test.meanwhile(s)
-				if time.Sleep(time.Minute); s.withdrawals.Load() > 0 {
+				time.Sleep(time.Minute)
+				if s.withdrawals.Load() > 0 {
 					t.Error("the disk has counted as hung")
 				}
 			})

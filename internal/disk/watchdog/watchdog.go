@@ -88,7 +88,8 @@ type pace struct {
 }
 
 func (p *pace) changesWith(slowProbe bool) bool {
-	if p.contrary++; slowProbe == p.slow {
+	p.contrary++
+	if slowProbe == p.slow {
 		p.contrary = 0
 	}
 	if p.slow && p.contrary < probesUntilPrompt || !p.slow && p.contrary < probesUntilSlow {

@@ -21,7 +21,8 @@ type slowDisk struct {
 }
 
 func (d *slowDisk) Create(path string) (disk.File, error) {
-	if time.Sleep(time.Duration(d.delay.Load())); d.fails.Load() {
+	time.Sleep(time.Duration(d.delay.Load()))
+	if d.fails.Load() {
 		return nil, syscall.ENOSPC
 	}
 	return d.FS.Create(path)
@@ -55,7 +56,8 @@ func TestOnlyADiskThatStopsIsHung(t *testing.T) {
 		} {
 			d.delay.Store(int64(step.delay))
 			d.fails.Store(step.fails)
-			if time.Sleep(10 * timeout); changes.Load() != step.changes {
+			time.Sleep(10 * timeout)
+			if changes.Load() != step.changes {
 				t.Fatalf("with a disk that is %s there have been %d changes, want %d", step.disk, changes.Load(), step.changes)
 			}
 		}
@@ -128,10 +130,12 @@ func TestAHangOfOneFileOrOnlyOfReadsIsNoticed(t *testing.T) {
 					_ = f.Sync()
 					_, _ = f.ReadAt(make([]byte, 1), 0)
 				}()
-				if time.Sleep(4 * timeout); hung.Load() != test.hung {
+				time.Sleep(4 * timeout)
+				if hung.Load() != test.hung {
 					t.Errorf("the disk counts as hung: %t", hung.Load())
 				}
-				if time.Sleep(2 * timeout); hung.Load() && test.name == "log" {
+				time.Sleep(2 * timeout)
+				if hung.Load() && test.name == "log" {
 					t.Error("the call has ended, and the disk still counts as hung")
 				}
 			})

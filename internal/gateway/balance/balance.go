@@ -87,7 +87,8 @@ func (b *Balancer) Choose(now, usual time.Duration, read Read, candidates []Cand
 			continue
 		}
 		cost := c.Trip + wait + toll
-		if eligible++; c.Primary {
+		eligible++
+		if c.Primary {
 			primary, viaPrimary = i, cost+min(writes, MaxCourtesy)
 		} else if cost < viaBest {
 			best, viaBest, waitAtBest = i, cost, wait

@@ -69,7 +69,8 @@ func TestHedgesThatComeSecondAreRationed(t *testing.T) {
 	hedges := 0
 	for range reads {
 		hedged := b.ShouldHedge(time.Second, pair()[0].Send(0, ms))
-		if b.Finished(hedged); hedged {
+		b.Finished(hedged)
+		if hedged {
 			hedges++
 		}
 	}

@@ -24,7 +24,8 @@ func (b *Balancer) ShouldHedge(now time.Duration, t Ticket) bool {
 
 // Finished counts a read that has been answered. hedgedInVain says that it was hedged, and its first attempt won.
 func (b *Balancer) Finished(hedgedInVain bool) {
-	if b.wasted = max(b.wasted-1.0/readsPerWasted, 0); hedgedInVain {
+	b.wasted = max(b.wasted-1.0/readsPerWasted, 0)
+	if hedgedInVain {
 		b.wasted = min(b.wasted+1, 2*maxWasted)
 	}
 }

@@ -57,7 +57,8 @@ func (s *standing) Served(now time.Duration, need consistency.Need, shown id.Ver
 	}
 	s.onTrial = s.onTrial && s.lapsed
 	s.lapse.Reached, s.answeredAt = max(s.lapse.Reached, shown), now
-	if s.streak++; s.streak >= forgivenAfter && !s.lapsed {
+	s.streak++
+	if s.streak >= forgivenAfter && !s.lapsed {
 		s.rest = 0
 	}
 }

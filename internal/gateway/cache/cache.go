@@ -115,7 +115,8 @@ func (c *Cache) Put(owner id.Tenant, key Key, sentIn Generation, e *Entry) {
 			r.variants, r.bytes = append(r.variants, old), r.bytes+old.bytes()
 		}
 	}
-	if r.owner = c.tenants[owner]; r.owner == nil {
+	r.owner = c.tenants[owner]
+	if r.owner == nil {
 		r.owner = &tenant{name: owner}
 		c.tenants[owner] = r.owner
 	}
@@ -143,7 +144,8 @@ func (c *Cache) remove(key Key) (variants []*Entry) {
 	delete(c.resources, key)
 	r.owner.byUse.Remove(element)
 	c.usedBytes -= r.bytes
-	if r.owner.usedBytes -= r.bytes; r.owner.usedBytes == 0 {
+	r.owner.usedBytes -= r.bytes
+	if r.owner.usedBytes == 0 {
 		delete(c.tenants, r.owner.name)
 	}
 	return r.variants

@@ -52,7 +52,8 @@ func FuzzTermsOf(f *testing.F) {
 		if aged := TermsOf(h); aged.Lifetime > TermsOf(http.Header{"Cache-Control": {control}}).Lifetime {
 			t.Errorf("its age lengthens its life to %v", aged.Lifetime)
 		}
-		if h.Add("Cache-Control", "private"); TermsOf(h).IsFresh() {
+		h.Add("Cache-Control", "private")
+		if TermsOf(h).IsFresh() {
 			t.Error("a private response may be kept")
 		}
 	})

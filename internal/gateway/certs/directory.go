@@ -75,7 +75,8 @@ func (p *pair) read(base string) error {
 }
 
 func (s *certSet) add(file string, p pair) {
-	if s.byFile[file] = p; p.cert == nil {
+	s.byFile[file] = p
+	if p.cert == nil {
 		return
 	}
 	for _, host := range append(slices.Clone(p.cert.Leaf.DNSNames), "") {

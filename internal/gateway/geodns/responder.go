@@ -211,7 +211,8 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 	case unknown && !errors.Is(err, ErrOnlyHostsBelow):
 		reply.Rcode = dns.RcodeNameError
 	}
-	if reply.Authoritative = true; len(reply.Answer) == 0 {
+	reply.Authoritative = true
+	if len(reply.Answer) == 0 {
 		reply.Ns = []dns.RR{r.soa(view)}
 	}
 	return site

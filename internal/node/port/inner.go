@@ -37,7 +37,8 @@ func NewInner(server *http.Server, limits Limits) Inner {
 	l := Inner{newQueue(), newLimiter(server, limits)}
 	connState := server.ConnState
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if connState(conn, state); state == http.StateHijacked { // Its protocol says how it ends.
+		connState(conn, state)
+		if state == http.StateHijacked { // Its protocol says how it ends.
 			tallyOf(conn).conn.ResetAtClose(false)
 		}
 	}

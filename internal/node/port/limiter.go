@@ -49,7 +49,8 @@ func newLimiter(server *http.Server, limits Limits) *limiter {
 		if secure, ok := conn.(*tls.Conn); ok && state == http.StateActive && !counted.hasBegun.Swap(true) {
 			counted.noteProtocol(secure.ConnectionState().NegotiatedProtocol)
 		}
-		if counted.active.Store(state == http.StateActive || state == http.StateHijacked); state == http.StateIdle {
+		counted.active.Store(state == http.StateActive || state == http.StateHijacked)
+		if state == http.StateIdle {
 			counted.setHeadBytes(0)
 		}
 	}
@@ -90,7 +91,8 @@ func serveUnframed(w http.ResponseWriter, r *http.Request, handler http.Handler)
 	conn, whole := connOf(r).conn, false
 	conn.ResetAtClose(true)
 	defer func() {
-		if conn.ResetAtClose(!whole); !whole {
+		conn.ResetAtClose(!whole)
+		if !whole {
 			_ = conn.Close() // before TLS can announce a clean end
 		}
 	}()

@@ -122,7 +122,8 @@ type source interface {
 func (c *countedConn) belongTo(address net.Addr) {
 	client, _ := c.listener.clientAt(address.String())
 	c.place.Reassign(client)
-	if c.Charge(client, func() { _ = c.Close() }); c.released.Load() {
+	c.Charge(client, func() { _ = c.Close() })
+	if c.released.Load() {
 		_ = c.Conn.Close() // It was shed meanwhile, and the new charge must end too.
 	}
 }

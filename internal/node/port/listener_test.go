@@ -68,7 +68,8 @@ func newLimited(t *testing.T, secure bool, limits Limits) *crowded {
 	c.Config.ErrorLog = log.New(io.Discard, "", 0)
 	c.Listener = LimitClients(c.Config, c.Listener, limits)
 	t.Cleanup(func() { _ = c.Config.Close() })
-	if c.EnableHTTP2 = secure; secure {
+	c.EnableHTTP2 = secure
+	if secure {
 		c.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 		c.StartTLS()
 	} else {
@@ -429,7 +430,8 @@ func TestAnAnswerThatIsGivenUpOverHTTP10DoesNotLookWhole(t *testing.T) {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			_, _ = io.WriteString(w, "working")
 			_ = http.NewResponseController(w).Flush()
-			if <-heard; r.URL.Path == "/broken" {
+			<-heard
+			if r.URL.Path == "/broken" {
 				panic(http.ErrAbortHandler)
 			}
 		}))

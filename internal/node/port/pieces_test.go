@@ -29,7 +29,8 @@ func (c *scripted) Read(p []byte) (int, error) {
 	if len(p) == 1 { // The server only watches for the client to leave.
 		return c.Conn.Read(p)
 	}
-	if c.pieces = slices.DeleteFunc(c.pieces, func(piece string) bool { return piece == "" }); len(c.pieces) == 0 {
+	c.pieces = slices.DeleteFunc(c.pieces, func(piece string) bool { return piece == "" })
+	if len(c.pieces) == 0 {
 		return 0, io.EOF
 	}
 	n := copy(p, c.pieces[0])

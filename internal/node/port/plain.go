@@ -36,7 +36,8 @@ func (s *Servers) Plain(server *http.Server, listener net.Listener, screen Scree
 		port.handler.ServeHTTP(w, r)
 	})
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if connState(conn, state); state == http.StateIdle {
+		connState(conn, state)
+		if state == http.StateIdle {
 			conn.(*plainConn).handled.Store(false)
 			conn.(*plainConn).begun.Store(false)
 			conn.(*plainConn).deadlines.Store(0)

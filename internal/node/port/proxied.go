@@ -43,7 +43,8 @@ func (p *proxied) begin() {
 	p.rest, p.client = bufio.NewReader(p.conn), p.conn.RemoteAddr()
 	if p.isRaw {
 		if _, err := p.rest.Peek(1); err != nil {
-			if p.mayBeLate = errors.Is(err, os.ErrDeadlineExceeded); !p.mayBeLate {
+			p.mayBeLate = errors.Is(err, os.ErrDeadlineExceeded)
+			if !p.mayBeLate {
 				p.err = err
 			}
 			return
@@ -68,7 +69,8 @@ func (p *proxied) RemoteAddr() net.Addr {
 }
 
 func (p *proxied) Read(b []byte) (int, error) {
-	if p.begun.Do(p.begin); p.err != nil {
+	p.begun.Do(p.begin)
+	if p.err != nil {
 		return 0, p.err
 	}
 	if p.mayBeLate {

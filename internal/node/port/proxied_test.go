@@ -38,7 +38,8 @@ func TestOnlyALoadBalancerMayNameItsClientByThePROXYProtocol(t *testing.T) {
 			}))
 			limits := ample
 			limits.Proxies, server.Config.ErrorLog = []netip.Prefix{netip.MustParsePrefix(c.trusted)}, log.New(io.Discard, "", 0)
-			if server.Listener = LimitClients(server.Config, server.Listener, limits); secure {
+			server.Listener = LimitClients(server.Config, server.Listener, limits)
+			if secure {
 				server.StartTLS()
 			} else {
 				server.Listener = testkit.Must(new(Servers).Plain(server.Config, server.Listener, nil))

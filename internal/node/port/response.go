@@ -57,11 +57,13 @@ func (w *response) WriteHeader(status int) {
 	h := w.header
 	w.hasBody = status != http.StatusNoContent && status != http.StatusNotModified
 	length, err := strconv.ParseUint(h.Get("Content-Length"), 10, 63)
-	if w.leftBytes = int64(length); err != nil || !w.hasBody {
+	w.leftBytes = int64(length)
+	if err != nil || !w.hasBody {
 		w.leftBytes = -1
 		delete(h, "Content-Length")
 	}
-	if delete(h, "Transfer-Encoding"); status == http.StatusNotModified {
+	delete(h, "Transfer-Encoding")
+	if status == http.StatusNotModified {
 		delete(h, "Content-Type")
 	}
 	if _, isDated := h["Date"]; !isDated {
@@ -107,7 +109,8 @@ func (w *response) Write(p []byte) (int, error) {
 	}
 	data := p
 	if headMayGrow := !w.headEnded && (w.needsType || w.isChunked()); headMayGrow {
-		if w.held = append(w.held, p...); len(w.held) <= maxHeldBytes {
+		w.held = append(w.held, p...)
+		if len(w.held) <= maxHeldBytes {
 			return len(p), nil
 		}
 		data = w.held
@@ -139,7 +142,8 @@ func (w *response) FlushError() error {
 
 // finish sends the rest, and reports whether the connection may carry another request.
 func (w *response) finish() (reusable bool) {
-	if w.WriteHeader(http.StatusOK); !w.headEnded && w.isChunked() {
+	w.WriteHeader(http.StatusOK)
+	if !w.headEnded && w.isChunked() {
 		w.leftBytes = 0
 		_, _ = w.out.WriteString("Content-Length: " + strconv.Itoa(len(w.held)) + "\r\n")
 	}
@@ -162,7 +166,8 @@ type hastyWriter struct {
 
 func (w *hastyWriter) Write(p []byte) (int, error) {
 	sent := w.conn.TryWrite(p)
-	if w.conn.place.Moved(sent); sent == len(p) {
+	w.conn.place.Moved(sent)
+	if sent == len(p) {
 		return sent, nil
 	}
 	_ = w.conn.SetWriteDeadline(w.deadline) // These fail only if the write does.

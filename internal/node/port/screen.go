@@ -34,7 +34,8 @@ func (c *plainConn) refuse(r *http.Request) (sent <-chan struct{}) {
 	if !c.port.isRefusing() {
 		return nil
 	}
-	if c.refusal = c.port.screen.Refuse(c.refusal[:0], r); c.refusal == nil {
+	c.refusal = c.port.screen.Refuse(c.refusal[:0], r)
+	if c.refusal == nil {
 		return nil
 	}
 	return c.port.refusals.add(unwrap(c), c.refusal)

@@ -158,7 +158,8 @@ func (c *fullConn) Close() error {
 func TestAClientThatTakesNoRefusalsIsCutOff(t *testing.T) {
 	var batch refusals
 	var conn fullConn
-	if <-batch.add(&conn, []byte("refused")); !conn.closed {
+	<-batch.add(&conn, []byte("refused"))
+	if !conn.closed {
 		t.Error("the connection is still open, and may have half an answer")
 	}
 }

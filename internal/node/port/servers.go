@@ -61,7 +61,8 @@ func (s *Servers) await(ctx context.Context) {
 	s.late.Store(true)
 	for tick := time.Tick(stragglerPoll); ctx.Err() == nil; {
 		finished := s.running.Load() == 0
-		if <-tick; finished { // a handler returns just before its answer is flushed
+		<-tick
+		if finished { // a handler returns just before its answer is flushed
 			return
 		}
 	}
@@ -70,7 +71,8 @@ func (s *Servers) await(ctx context.Context) {
 // Stop lets requests finish until ctx ends, and then cancels the rest. Some clients would send a write again if it got no answer at all.
 func (s *Servers) Stop(ctx context.Context) error {
 	errs := make([]error, len(s.servers))
-	if s.await(ctx); ctx.Err() != nil && s.running.Load() > 0 {
+	s.await(ctx)
+	if ctx.Err() != nil && s.running.Load() > 0 {
 		// A server would close the connection of a request that has skipped it, before that had its last word.
 		for _, giveUp := range s.giveUp {
 			giveUp(http.ErrServerClosed)

@@ -119,7 +119,8 @@ func FuzzAPlainPortFramesAnswersAsTheServerDoes(f *testing.F) {
 				length += 64 * int(step)
 			}
 			w.Header().Set(name, value)
-			if w.Header().Set("Handled", "yes"); shortBy >= 0 {
+			w.Header().Set("Handled", "yes")
+			if shortBy >= 0 {
 				w.Header().Set("Content-Length", fmt.Sprint(length))
 			}
 			w.WriteHeader(int(status))

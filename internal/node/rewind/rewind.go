@@ -44,7 +44,8 @@ func Watch(log string, bookmark Bookmark, restored func()) (generation uint64, s
 		}
 		number := recordNumber(record[:n])
 		missedSome := earlier != place{} && number > at.NextRecord
-		if at.NextRecord = number + 1; announcement.Match(record[:n]) || missedSome && bookmark.Wary {
+		at.NextRecord = number + 1
+		if announcement.Match(record[:n]) || missedSome && bookmark.Wary {
 			at.Generation = xxh3.Hash(record[:n]) // It has a number and a time.
 		}
 	}

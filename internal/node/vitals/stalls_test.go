@@ -23,7 +23,8 @@ func TestProbesGoOnAmidSignals(t *testing.T) {
 		}
 	}()
 	err := probeStalls(ctx, func(bool) {
-		if probes++; probes == 5 {
+		probes++
+		if probes == 5 {
 			cancel()
 		}
 	})

@@ -89,7 +89,8 @@ func (w *Watch) Run(ctx context.Context) {
 func (w *Watch) countProbe(stalled bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.stalls.All++; stalled {
+	w.stalls.All++
+	if stalled {
 		w.stalls.Bad++
 	}
 }

@@ -71,7 +71,8 @@ func (c *chunkedReader) parse(line []byte) error {
 		if err != nil {
 			return errMalformedChunk
 		}
-		if c.leftBytes, c.next = size, chunkEnd; size == 0 {
+		c.leftBytes, c.next = size, chunkEnd
+		if size == 0 {
 			c.next = trailer
 		}
 	case c.next == chunkEnd && len(line) == 0:

@@ -378,7 +378,8 @@ func TestAReadersAnswerIsDroppedIfItsContainersWereEnding(t *testing.T) {
 			a := App{spec: s, client: serve(t, func(*http.Request) (string, bool) { return answer, false })}
 			a.client.ending, a.client.hasSidecars = func() bool { return ending }, len(s.Sidecars) > 0
 			got, err := a.DoAtCopy(&exchange.Request{Method: http.MethodGet, URI: "/", Host: "app"})
-			if got.Close(); ending != (err != nil) {
+			got.Close()
+			if ending != (err != nil) {
 				t.Errorf("%q, with ending %v, gave the error %v", answer, ending, err)
 			}
 		}
@@ -408,7 +409,8 @@ func TestAnAppWhoseListenQueueIsFullHasNotDied(t *testing.T) {
 	if c.died() {
 		t.Error("a busy app is taken for dead")
 	}
-	if testkit.Check(t, listener.Close()); !c.died() {
+	testkit.Check(t, listener.Close())
+	if !c.died() {
 		t.Error("an app that has stopped listening is taken for alive")
 	}
 }

@@ -47,7 +47,8 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 	limits := l.Spec.Resources
 	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, (l.Primary || l.Reader) && l.Spec.Outbound
 	app.Trapped, app.HoldSyncs = l.Reader, l.HoldSyncs
-	if app.Internal.Hosts = l.Spec.InternalHosts(); l.Primary || l.Reader {
+	app.Internal.Hosts = l.Spec.InternalHosts()
+	if l.Primary || l.Reader {
 		app.Internal.Carry, app.FindGate = l.Carry, l.FindGate
 	}
 	app.PrivateProxy = l.Spec.ProxyAddress.IsPrivate()

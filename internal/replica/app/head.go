@@ -38,7 +38,8 @@ func (cn *conn) readStrictly(method string) (*http.Response, error) {
 	head, source := bytes.NewBuffer(bytes.Clone(buffered)), cn.limit.source
 	cn.limit.source = io.TeeReader(source, head)
 	resp, err := http.ReadResponse(cn.r, &http.Request{Method: method})
-	if cn.limit.source = source; err != nil {
+	cn.limit.source = source
+	if err != nil {
 		return nil, err
 	}
 	_, _ = head.ReadBytes('\n') // the status line
@@ -85,7 +86,8 @@ func (cn *conn) frame(resp *http.Response, method string) error {
 		if err != nil || len(lengths) > 1 {
 			return fmt.Errorf("bad Content-Length: %.40q", strings.Join(lengths, ","))
 		}
-		if resp.Header["Content-Length"] = lengths; hasBody {
+		resp.Header["Content-Length"] = lengths
+		if hasBody {
 			resp.ContentLength = int64(length)
 			resp.Body = io.NopCloser(&sizedReader{io.LimitedReader{R: cn.r, N: resp.ContentLength}})
 		}

@@ -103,7 +103,8 @@ func (l *timeLimit) looksLikeWork() bool {
 	movedAfter := time.Duration(l.movedAfter.Load())
 	isAppsDoing := l.hasHead || movedAfter > l.timeout/10
 	isMoving := isAppsDoing && !l.began.Add(movedAfter+l.timeout).Before(l.deadline)
-	if l.setSilent(!isMoving); isMoving {
+	l.setSilent(!isMoving)
+	if isMoving {
 		return long.allowed || l.hasHead
 	}
 	return long.allowed && long.looksAlive(l.answeredBefore)
@@ -131,7 +132,8 @@ func (l *timeLimit) idleFor() time.Duration {
 }
 
 func (l *timeLimit) noteHead() {
-	if l.hasHead = true; l.mayBeLong {
+	l.hasHead = true
+	if l.mayBeLong {
 		l.setSilent(false)
 		l.client.long.answered.Add(1)
 	}
@@ -141,7 +143,8 @@ func (l *timeLimit) noteHead() {
 func (l *timeLimit) Read(p []byte) (int, error) {
 	for {
 		n, err := l.socket.Read(p)
-		if l.noteMoved(n); !l.isPutOff(err, l.socket.SetReadDeadline) {
+		l.noteMoved(n)
+		if !l.isPutOff(err, l.socket.SetReadDeadline) {
 			return n, err
 		}
 	}
@@ -152,7 +155,8 @@ func (l *timeLimit) Write(p []byte) (written int, err error) {
 	for {
 		n, err := l.socket.Write(p[written:])
 		written += n
-		if l.noteMoved(n); !l.isPutOff(err, l.socket.SetWriteDeadline) {
+		l.noteMoved(n)
+		if !l.isPutOff(err, l.socket.SetWriteDeadline) {
 			return written, err
 		}
 	}

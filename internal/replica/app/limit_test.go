@@ -38,7 +38,8 @@ func TestALongWriteIsWaitedForUnlessTheAppSeemsToHang(t *testing.T) {
 			app := &client{spool: spool, maxBodyBytes: testBodyLimit, dial: func(context.Context) (net.Conn, error) {
 				near, far := net.Pipe()
 				go func() {
-					if testkit.Must(http.ReadRequest(bufio.NewReader(far))); notify.Sleep(t.Context(), c.takes) {
+					testkit.Must(http.ReadRequest(bufio.NewReader(far)))
+					if notify.Sleep(t.Context(), c.takes) {
 						_, _ = io.WriteString(far, ok) // The client may have given up.
 					}
 				}()
@@ -50,7 +51,8 @@ func TestALongWriteIsWaitedForUnlessTheAppSeemsToHang(t *testing.T) {
 			for range c.writes {
 				writing.Go(func() {
 					answer, err := app.do(&exchange.Request{Method: c.method, URI: "/", Write: true}, time.Now().Add(timeout))
-					if answer.Close(); errors.Is(err, ErrTimeout) {
+					answer.Close()
+					if errors.Is(err, ErrTimeout) {
 						timedOut.Store(true)
 					} else if err != nil {
 						t.Error(err)
@@ -58,7 +60,8 @@ func TestALongWriteIsWaitedForUnlessTheAppSeemsToHang(t *testing.T) {
 				})
 				time.Sleep(time.Second)
 			}
-			if writing.Wait(); timedOut.Load() == c.spared {
+			writing.Wait()
+			if timedOut.Load() == c.spared {
 				t.Errorf("%s timed out: %v", name, timedOut.Load())
 			}
 		})
@@ -82,7 +85,8 @@ func TestAnImportThatReadsItsBodyAsItWorksIsWaitedFor(t *testing.T) {
 			app.dial, app.long.allowed = func(context.Context) (net.Conn, error) { return near, nil }, true
 			req := &exchange.Request{Method: "POST", URI: "/", Write: true, Body: exchange.NewBody(make([]byte, rows*rowBytes))}
 			answer, err := app.do(req, time.Now().Add(timeout))
-			if answer.Close(); !errors.Is(err, want) {
+			answer.Close()
+			if !errors.Is(err, want) {
 				t.Errorf("an import of %d s ended with %v", rows, err)
 			}
 		})

@@ -53,7 +53,8 @@ func newMasker(secrets map[string]string) *masker {
 	slices.Sort(m.secrets)
 	m.secrets = slices.Compact(m.secrets)
 	for i, secret := range m.secrets {
-		if m.beginnings = append(m.beginnings, int32(m.longestOf(i-1, secret))); len(secret) > minRandomEndBytes {
+		m.beginnings = append(m.beginnings, int32(m.longestOf(i-1, secret)))
+		if len(secret) > minRandomEndBytes {
 			m.backwards = append(m.backwards, reversed(secret))
 		}
 	}

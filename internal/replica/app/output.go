@@ -151,7 +151,8 @@ func (w *lineWriter) endLine() {
 	line := w.partial
 	w.partial = w.partial[:0]
 	excess := w.lines - maxLinesPerSecond
-	if w.lines++; excess < 0 {
+	w.lines++
+	if excess < 0 {
 		w.passOn(line)
 		return
 	}

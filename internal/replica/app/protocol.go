@@ -36,7 +36,8 @@ func (c *protocolCheck) probe() error {
 	if c.passed {
 		return nil
 	}
-	if c.passed = c.parser.maySpeakHTTP(); c.passed {
+	c.passed = c.parser.maySpeakHTTP()
+	if c.passed {
 		return nil
 	}
 	if c.failedAt.IsZero() {

@@ -153,7 +153,8 @@ func TestABodyAfterHeadOr204IsNotTheNextClientsAnswer(t *testing.T) {
 				send("mallory", first, "")
 				alice, mallory := send("alice", "GET /account", ""), send("mallory", "GET /account", "")
 				if alice != "200 the account of alice" || mallory != "200 the account of mallory" {
-					if wrong++; wrong <= 2 {
+					wrong++
+					if wrong <= 2 {
 						t.Logf("Alice got %q, and Mallory %q", alice, mallory)
 					}
 				}

@@ -250,7 +250,8 @@ func TestAServerThatDiesOfTheQuestionIsNotAskedAtItsNextStart(t *testing.T) {
 	var deaths atomic.Int32
 	for _, release := range []id.Release{1, 1, 1, 2} {
 		p := askOf(func([]string) string { deaths.Add(1); return "" })
-		if p.memory, p.release = &memory, release; p.needsProtocol() {
+		p.memory, p.release = &memory, release
+		if p.needsProtocol() {
 			t.Error("it is taken for strict")
 		}
 	}

@@ -77,7 +77,8 @@ func TestEveryLineOfEverySecretIsMasked(t *testing.T) {
 	for _, value := range secrets {
 		out.Reset()
 		last := value[strings.LastIndex(value, "\n")+1:]
-		if testkit.Must(w.Write([]byte(last + "\n"))); out.String() != "[secret]\n" {
+		testkit.Must(w.Write([]byte(last + "\n")))
+		if out.String() != "[secret]\n" {
 			t.Errorf("%q became %q", last, &out)
 		}
 	}

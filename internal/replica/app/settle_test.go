@@ -28,10 +28,12 @@ func TestAnAppServesBetweenTheCrashesOfASidecarThatNeverSettles(t *testing.T) {
 		}
 		return exits.settleTime()
 	}
-	if exits.noteFailedStart(); crashTwice() <= 15*time.Second {
+	exits.noteFailedStart()
+	if crashTwice() <= 15*time.Second {
 		t.Error("no start waits for the sidecar to settle")
 	}
-	if exits.noteFailedStart(); crashTwice() != 0 {
+	exits.noteFailedStart()
+	if crashTwice() != 0 {
 		t.Error("starts go on waiting for longer than the sidecar ever lasts")
 	}
 }

@@ -60,7 +60,8 @@ func (p *parser) stallsAtClose() bool {
 		return q.stalls
 	}
 	// One that hangs up may have died of the question, or of something else. So its next run is asked once more.
-	if q.known = true; p.memory != nil && (status != 0 || isRelease(&p.memory.hungUp, p.release)) {
+	q.known = true
+	if p.memory != nil && (status != 0 || isRelease(&p.memory.hungUp, p.release)) {
 		p.memory.readsOn.Store(new(p.release))
 	} else if p.memory != nil {
 		p.memory.hungUp.Store(new(p.release))

@@ -78,7 +78,8 @@ func newPromptPart(cn *conn, resp *http.Response, period time.Duration, roomByte
 }
 
 func (p *promptPart) beginPeriod() {
-	if p.periodEnds = time.Now().Add(p.period); p.periodEnds.After(p.cn.timeLimit.deadline) {
+	p.periodEnds = time.Now().Add(p.period)
+	if p.periodEnds.After(p.cn.timeLimit.deadline) {
 		p.periodEnds = p.cn.timeLimit.deadline
 	}
 	_ = p.cn.socket.SetReadDeadline(p.periodEnds) // a broken connection fails the next read
@@ -88,7 +89,8 @@ func (p *promptPart) Read(b []byte) (int, error) {
 	if p.isCrowded != nil && p.isCrowded() {
 		p.roomBytes = min(p.roomBytes, max(0, shortBytes-p.readBytes))
 	}
-	if p.unfinished = p.unfinished || p.roomBytes == 0; p.unfinished {
+	p.unfinished = p.unfinished || p.roomBytes == 0
+	if p.unfinished {
 		return 0, io.EOF
 	}
 	n, err := p.body.Read(b[:min(int64(len(b)), p.roomBytes)])
@@ -166,7 +168,8 @@ func (c *client) newStream(cn *conn, req *exchange.Request, buffered *exchange.B
 // dropBeginning gives its room in the spool back.
 func (s *appStream) dropBeginning() {
 	if b := s.beginning.Swap(nil); b != nil {
-		if b.body.Close(); b.place != nil {
+		b.body.Close()
+		if b.place != nil {
 			b.place.Leave()
 		}
 	}
@@ -181,7 +184,8 @@ func (s *appStream) Read(p []byte) (int, error) {
 		if !errors.Is(err, io.EOF) {
 			return n, err
 		}
-		if s.dropBeginning(); n > 0 {
+		s.dropBeginning()
+		if n > 0 {
 			return n, nil
 		}
 	}

@@ -92,7 +92,8 @@ type stuttering struct {
 }
 
 func (s *stuttering) Read(p []byte) (int, error) {
-	if s.ready = !s.ready; s.ready {
+	s.ready = !s.ready
+	if s.ready {
 		return 0, os.ErrDeadlineExceeded
 	}
 	return s.Reader.Read(p[:1])

@@ -51,7 +51,8 @@ func (u *unread) add(client string, d *deposit, n int64) bool {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.look(); u.senders != nil {
+	u.look()
+	if u.senders != nil {
 		s := u.senders[client]
 		if s == nil {
 			s = &sender{}

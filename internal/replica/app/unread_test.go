@@ -75,7 +75,8 @@ func TestOneClientCannotFillTheSocketsOfAnAppThatDoesNotRead(t *testing.T) {
 			for ; err == nil && accepted < 4*shareBytes/len(data); accepted++ {
 				err = attack(t, a)
 			}
-			if t.Logf("%d were accepted", accepted); !errors.Is(err, ErrUnread) || !errors.Is(attack(t, a), ErrUnread) {
+			t.Logf("%d were accepted", accepted)
+			if !errors.Is(err, ErrUnread) || !errors.Is(attack(t, a), ErrUnread) {
 				t.Fatalf("the stranger got %v, and the app %v", err, a.Err())
 			}
 			for range 4 * maxUnreadBytes / len(data) {

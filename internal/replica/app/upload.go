@@ -40,7 +40,8 @@ type upload struct {
 // beginUpload sends a small request, or begins to send a large one.
 func (cn *conn) beginUpload(req *exchange.Request) {
 	u := &cn.upload
-	if *u = (upload{}); req.Body.Len() <= maxInlineBytes {
+	*u = (upload{})
+	if req.Body.Len() <= maxInlineBytes {
 		u.err = cn.send(req)
 		return
 	}

@@ -80,7 +80,8 @@ func drawSteps(r *rand.Rand, pieces, rows int) []string {
 func takeSteps(conn net.Conn, steps []string, pause func() time.Duration) error {
 	req, err := http.ReadRequest(bufio.NewReader(conn))
 	for i := 0; i < len(steps) && err == nil; i++ {
-		if <-time.After(pause()); steps[i] == readPiece {
+		<-time.After(pause())
+		if steps[i] == readPiece {
 			_, err = io.CopyN(io.Discard, req.Body, pieceBytes)
 		} else {
 			_, err = io.WriteString(conn, steps[i])

@@ -272,7 +272,8 @@ func (d *Directory) mergeHoldings(node catalog.Node) error {
 	for {
 		ctx, cancel := context.WithTimeout(d.ctx, heldTimeout)
 		held, err := peer.CallJSON[Held](ctx, d.cfg.Sandbox.Peers, node.Name, MethodHeld, request)
-		if cancel(); err != nil || len(held) == 0 {
+		cancel()
+		if err != nil || len(held) == 0 {
 			return err
 		}
 		request.After = held[len(held)-1].Record.ID.Name

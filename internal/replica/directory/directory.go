@@ -96,7 +96,8 @@ func New(ctx context.Context, cfg Config) *Directory {
 func (d *Directory) Run() {
 	var parts sync.WaitGroup
 	parts.Go(func() {
-		if d.open(); d.ctx.Err() == nil {
+		d.open()
+		if d.ctx.Err() == nil {
 			d.keepDisks()
 		}
 	})

@@ -51,7 +51,8 @@ func (f *family) sweep(t *testing.T) Standing {
 			s.count(key, catalog.Publication{Origin: has.Origin(), Spec: has.Spec}, powered)
 		}
 		f.stored = s.goal.sweep
-		if f.stored.Done = len(s.tasks) == 0; f.stored.Done {
+		f.stored.Done = len(s.tasks) == 0
+		if f.stored.Done {
 			return s.standing
 		}
 		next := s.tasks[f.rng.IntN(len(s.tasks))]
@@ -130,7 +131,8 @@ func TestAFailureHaltsNoSweepThatWasOnceDone(t *testing.T) {
 	g := newGoal(release.Found(release.Request{ID: "latest", Code: &release.Code{}}, time.Time{}), sweep{})
 	for onceDone, halts := range map[string]bool{"earlier": true, "latest": false} {
 		p := &pass{Directory: &Directory{onceDone: onceDone}, seen: survey{goal: g}}
-		if p.note(task{key: "ada", request: g.inherit}, true, nil); p.halted.Load() != halts {
+		p.note(task{key: "ada", request: g.inherit}, true, nil)
+		if p.halted.Load() != halts {
 			t.Errorf("after the %s sweep was done, halted is %t", onceDone, !halts)
 		}
 	}

@@ -68,7 +68,8 @@ func (t table) addTo(l *founding.Listing) error {
 	if err != nil {
 		return err
 	}
-	if l.Since = t.parent.DeployedAs; !h.Unproven {
+	l.Since = t.parent.DeployedAs
+	if !h.Unproven {
 		l.WholeIn = cmp.Or(h.OpenIn.Incarnation, l.Since)
 	}
 	return t.scan(func(found row) error {

@@ -21,7 +21,8 @@ func TestAnUnfinishedRestoreOwesItsKeysToTheNext(t *testing.T) {
 	restore := func(at time.Time, owed map[string]time.Time, keys ...string) {
 		t.Helper()
 		got := testkit.Must(Restore(rows.view, catalog.Service{State: catalog.Deleted}, at))
-		if slices.Sort(got.Keys); !slices.Equal(got.Keys, keys) || !maps.EqualFunc(got.Owed, owed, time.Time.Equal) {
+		slices.Sort(got.Keys)
+		if !slices.Equal(got.Keys, keys) || !maps.EqualFunc(got.Owed, owed, time.Time.Equal) {
 			t.Errorf("got %+v, want the keys %v, and %v owed", got, keys, owed)
 		}
 		testkit.Check(t, ledger.Rebase(rows.view, got.Files...))

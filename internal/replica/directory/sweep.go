@@ -116,7 +116,8 @@ func (d *Directory) survey(t table) (survey, error) {
 	})
 	s.standing.Done = len(s.tasks)+len(s.founding) == 0 && !asking // A reply may still bring a warning.
 	s.standing.Halted = g.Halted && s.standing.Done
-	if s.standing.Warnings = slices.Clone(told.warnings); told.unlisted > 0 {
+	s.standing.Warnings = slices.Clone(told.warnings)
+	if told.unlisted > 0 {
 		more := fmt.Sprintf("%d more instances have such a warning, which `driftwell events` shows.", told.unlisted)
 		s.standing.Warnings = append(s.standing.Warnings, more)
 	}
@@ -124,7 +125,8 @@ func (d *Directory) survey(t table) (survey, error) {
 }
 
 func (s *survey) count(key string, published catalog.Publication, powered map[string]bool) {
-	if s.standing.Instances++; s.goal.isAlike(published.Origin) {
+	s.standing.Instances++
+	if s.goal.isAlike(published.Origin) {
 		s.standing.Current++
 	} else if s.goal.Failed[key] {
 		s.standing.Failed = append(s.standing.Failed, key)
@@ -152,7 +154,8 @@ func (d *Directory) noteRelease(t table, stored id.Service, record catalog.Servi
 		return err
 	}
 	if record.ID != stored { // What has failed on the key's last data may work on this.
-		if delete(d.replies.powered, key); g.Failed[key] {
+		delete(d.replies.powered, key)
+		if g.Failed[key] {
 			delete(g.Failed, key)
 			if err := t.editHeader(func(h *header) { delete(h.Sweep.Failed, key) }); err != nil {
 				return err
@@ -238,7 +241,8 @@ func (d *Directory) pass(stragglers uint64) (ended sweep, _ error) {
 		d.asking.Add(1)
 		deploying.Go(func() { p.carryOut(next) })
 	}
-	if deploying.Wait(); s.Current >= s.Instances {
+	deploying.Wait()
+	if s.Current >= s.Instances {
 		d.onceDone = g.Origin
 	}
 	err := d.amend(d.ctx, func(t table) error {
@@ -313,7 +317,8 @@ func (p *pass) note(done task, failed bool, warnings []string) {
 	case !failed:
 		s.Current++
 	default:
-		if s.Failed = append(s.Failed, done.key); p.seen.goal.halts(len(s.Failed), s.Current, wasDone) {
+		s.Failed = append(s.Failed, done.key)
+		if p.seen.goal.halts(len(s.Failed), s.Current, wasDone) {
 			p.halted.Store(true)
 		}
 	}

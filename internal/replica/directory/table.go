@@ -210,7 +210,8 @@ func (t table) put(s catalog.Service) error {
 	sum := sha256.Sum256(shared)
 	added := row{key: id.KeyOf(s.ID.Name), state: s.State, publication: hex.EncodeToString(sum[:12])}
 	s.Publication = catalog.Publication{}
-	if added.record, err = json.Marshal(s); err != nil {
+	added.record, err = json.Marshal(s)
+	if err != nil {
 		return err
 	}
 	stored, err := t.read(added.publication)

@@ -40,7 +40,8 @@ func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
 				t.Errorf("at %d MiB it leaves without waiting", step.freeMiB)
 			}
 			time.Sleep(floorPatience)
-			if got.leaves = r.Exhausted(); got != step {
+			got.leaves = r.Exhausted()
+			if got != step {
 				t.Errorf("got %+v, want %+v", got, step)
 			}
 			if err := r.ForWrite(Demand{Class: Write}); err != nil && !errors.Is(err, ErrDiskFull) {
@@ -91,7 +92,8 @@ func TestOnlyALargeCutOrAnExtensionRaisesTheLimitOfTheLog(t *testing.T) {
 			t.Fatalf("writes are still taken with %d MiB of log", r.LogBytes()>>20)
 		}
 	}
-	if r.LimitLogTo(2 * r.LogBytes()); r.ForWrite(Demand{Class: Write}) != nil || !r.PastUsualLimit() {
+	r.LimitLogTo(2 * r.LogBytes())
+	if r.ForWrite(Demand{Class: Write}) != nil || !r.PastUsualLimit() {
 		t.Error("an extension has no effect")
 	}
 }

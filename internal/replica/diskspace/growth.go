@@ -73,7 +73,8 @@ func (g *Growth) ForWrite(d Demand) (ask bool, err error) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.last = d; !g.begun {
+	g.last = d
+	if !g.begun {
 		g.fittedBytes, g.roomyBytes, g.askedBytes, g.begun = d.StateBytes, d.StateBytes, d.StateBytes, true
 	}
 	if ask = d.StateBytes-g.askedBytes >= culpritBytes; ask || d.StateBytes < g.askedBytes {

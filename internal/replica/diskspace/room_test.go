@@ -112,7 +112,8 @@ func TestRandomConsumersOfUnequalDisksStopNothingForGood(t *testing.T) {
 		}
 		for len(w.queue) > 0 {
 			w.send(Delete, 0, -w.stateBytes)
-			if w.report(); !w.deliver() {
+			w.report()
+			if !w.deliver() {
 				t.Fatalf("seed %d: with %v free, the queue of an empty service does not drain", seed, w.free)
 			}
 		}

@@ -76,7 +76,8 @@ const (
 func (e Entry) Encode() []byte {
 	const maxHeaderBytes = 32
 	w := make(wire.Writer, 1, maxHeaderBytes+len(e.Moment.Locks)+len(e.Payload))
-	if w[0] = byte(e.Kind); e.Kind == Date {
+	w[0] = byte(e.Kind)
+	if e.Kind == Date {
 		w[0] = byte(Barrier)
 	}
 	if e.Moment.Quiet {
@@ -131,7 +132,8 @@ func Decode(data []byte) (Entry, error) {
 	if first&flagStamp != 0 {
 		e.Stamp = Stamp{int64(r.Fixed64()), id.Version(r.Uint()), id.Release(r.Uint())}
 	}
-	if e.Payload = r.Raw(r.Len()); e.Kind == Barrier && len(e.Payload) > 0 {
+	e.Payload = r.Raw(r.Len())
+	if e.Kind == Barrier && len(e.Payload) > 0 {
 		e.Kind = Date
 	}
 	if err := r.Finish(); err != nil {

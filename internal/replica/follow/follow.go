@@ -205,7 +205,8 @@ func (f *Follower) applyPart(term id.Term, e entry.Entry, decoded bool) error {
 			return fmt.Errorf("apply the cut after version %d: %w", f.version, err)
 		}
 	}
-	if f.unfinished = term; header.Last {
+	f.unfinished = term
+	if header.Last {
 		f.unfinished, f.version, f.notes.moment = 0, f.version+1, e.Moment
 	}
 	return nil

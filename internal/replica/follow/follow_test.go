@@ -256,7 +256,8 @@ func TestWhateverMayBeProposedFitsInTheMark(t *testing.T) {
 func TestALongReportOfLocksThatIsInTheLogAlreadyStopsNoCopy(t *testing.T) {
 	m := newMember(t)
 	m.apply(1, entry.Entry{Kind: entry.Report, Moment: entry.Moment{Quiet: true, Locks: make([]byte, 1<<20)}}.Encode())
-	if m.expect(1); m.notes.moment.Quiet {
+	m.expect(1)
+	if m.notes.moment.Quiet {
 		t.Error("readers may show a version whose locks are not known")
 	}
 }

@@ -14,7 +14,8 @@ func (m *member) speculate(after byte, entries ...[]byte) (taken int) {
 		if err != nil {
 			m.t.Error(err)
 		}
-		if after++; !ok {
+		after++
+		if !ok {
 			break
 		}
 		taken++
@@ -31,7 +32,8 @@ func TestWhatIsDecodedAheadShowsOnlyOnceItCommits(t *testing.T) {
 		t.Fatalf("%d entries were decoded ahead out of turn, and %d before the barrier", skipped, taken)
 	}
 	backup.checkpoint()
-	if backup.expect(1); backup.volume.Stats().Newest != 2 || len(backup.Plan()) > 0 {
+	backup.expect(1)
+	if backup.volume.Stats().Newest != 2 || len(backup.Plan()) > 0 {
 		t.Fatalf("version %d is decoded, and the plan is %q", backup.volume.Stats().Newest, backup.Plan())
 	}
 	backup.apply(1, log[0])

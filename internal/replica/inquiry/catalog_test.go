@@ -56,7 +56,8 @@ func TestARebuiltCatalogVouchesForNobodyUntilAllNodesHaveAnswered(t *testing.T) 
 
 	members.Rebuild()
 	testkit.Await(t, "the catalog is sealed", c.Sealed)
-	if publish(); catalogRead() {
+	publish()
+	if catalogRead() {
 		t.Error("a rebuilt catalog vouched for the voters in the asker's own mirror")
 	}
 	testkit.Run(t, other.Run)

@@ -42,7 +42,8 @@ func DescribeLargest(view *volume.View, s spec.Spec, img *image.Image) string {
 			slices.SortStableFunc(largest, func(a, b weighed) int { return cmp.Compare(b.bytes, a.bytes) })
 			largest = largest[:min(len(largest), maxLargest)]
 		}
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			return fs.SkipAll
 		}
 		return nil

@@ -76,7 +76,8 @@ func (v *vandal) make(dir volume.Inode, name string, kind uint32) (made volume.I
 	if !v.allowed(err) {
 		return 0
 	}
-	if v.names = append(v.names, fileName{dir, name, attr.Inode}); attr.IsDir() {
+	v.names = append(v.names, fileName{dir, name, attr.Inode})
+	if attr.IsDir() {
 		v.dirs = append(v.dirs, attr.Inode)
 	}
 	return attr.Inode

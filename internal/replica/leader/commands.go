@@ -119,7 +119,8 @@ func (l *Leader) Retreat(ctx, patience context.Context, why error, fits func(id.
 
 func (l *Leader) stepDown(ctx, patience context.Context, h handover, fits func(id.Node) bool) (err error) {
 	h.drainTimeout = drain.LongestHold
-	if h.to, err = l.nearestCopy(fits); err != nil {
+	h.to, err = l.nearestCopy(fits)
+	if err != nil {
 		return err
 	}
 	return l.inTurn(ctx, lifecycle.HandOver, func() error {

@@ -23,7 +23,8 @@ func TestBackupsShareOnePause(t *testing.T) {
 		for range cap(ended) {
 			go func() { ended <- l.Pause(ctx) }()
 		}
-		if synctest.Wait(); len(ended) != cap(ended)-1 || !errors.Is(<-ended, ErrUndrained) {
+		synctest.Wait()
+		if len(ended) != cap(ended)-1 || !errors.Is(<-ended, ErrUndrained) {
 			t.Error("more than one pause is waiting")
 		}
 	})

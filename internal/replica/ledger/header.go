@@ -138,7 +138,8 @@ func (h *header) load(dir directory) (found bool, err error) {
 	}
 	for _, files := range h.series() {
 		for _, f := range *files {
-			if f.inode, f.size, err = dir.stat(f.name()); err != nil {
+			f.inode, f.size, err = dir.stat(f.name())
+			if err != nil {
 				return false, fmt.Errorf("%s: %w", f.name(), err)
 			}
 			switch {

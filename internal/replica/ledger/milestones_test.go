@@ -192,7 +192,8 @@ func TestABackupThatHasMilestonesCanBeRestored(t *testing.T) {
 	r.must(Rebase(r.head))
 	r.commit()
 	var left milestones
-	if r.must(left.load(r.dir)); len(left) > 0 {
+	r.must(left.load(r.dir))
+	if len(left) > 0 {
 		t.Errorf("the restored ledger has the milestones %v", left)
 	}
 }
@@ -218,7 +219,8 @@ func TestALedgerWhoseLastMilestoneIsTooOldAsksForATick(t *testing.T) {
 		r.failOver()
 		r.work(5)
 		outlive(r)
-		if r.failOver(); r.NeedsMilestone() {
+		r.failOver()
+		if r.NeedsMilestone() {
 			r.pass(time.Second)
 		}
 		r.commit()

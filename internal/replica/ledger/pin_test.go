@@ -21,7 +21,8 @@ func TestAPinnedRecordLastsAsLongAsTheOneThatFollowsIt(t *testing.T) {
 	r.wait(time.Hour)
 	r.expect(first, AnswerGone)
 	r.wait(time.Hour)
-	if r.expect(first, Absent); testkit.Must(r.Pin(first.Text, nil)) != nil {
+	r.expect(first, Absent)
+	if testkit.Must(r.Pin(first.Text, nil)) != nil {
 		t.Error("a key that is forgotten was pinned")
 	}
 }

@@ -115,7 +115,8 @@ func TestARestoredLedgerNeedsNoMoreRoomAndForgetsNothingEarly(t *testing.T) {
 			for i := range perHour {
 				r.must(r.Put(key(hour, i), Record{State: AnswerGone}))
 			}
-			if r.commit(); hour < restoredAt {
+			r.commit()
+			if hour < restoredAt {
 				usualBytes = max(usualBytes, r.Bytes())
 				continue
 			}
@@ -151,7 +152,8 @@ func TestTheLastKeysOfARestoreNeedNoTableOfTheirOwn(t *testing.T) {
 	r.commit()
 	r.failOver()
 	before := r.Bytes()
-	if r.must(r.RollBack(afterStop)); r.Bytes() != before {
+	r.must(r.RollBack(afterStop))
+	if r.Bytes() != before {
 		t.Errorf("it has grown from %d bytes to %d", before, r.Bytes())
 	}
 	r.expect(Key{Text: "54"}, RolledBack)

@@ -18,7 +18,8 @@ func TestOneClientsLargeAnswersDisplaceNone(t *testing.T) {
 	admitted := 0
 	for i := range writes {
 		r.pass(time.Second)
-		if r.must(r.Put(key("neighbour", i), answered("small"))); r.Admits("attacker") {
+		r.must(r.Put(key("neighbour", i), answered("small")))
+		if r.Admits("attacker") {
 			r.must(r.Put(key("attacker", admitted), large))
 			admitted++
 		}
@@ -47,7 +48,8 @@ func TestAFullLedgerKeepsItsAnswersAndRefusesWritesUntilTheyExpire(t *testing.T)
 		r.expect(Key{Text: fmt.Sprint(i)}, Answered)
 	}
 	r.wait(r.options.KeepAnswers / 2)
-	if r.expect(Key{Text: "0"}, AnswerGone); r.Full() {
+	r.expect(Key{Text: "0"}, AnswerGone)
+	if r.Full() {
 		t.Error("answers that have expired fill the ledger")
 	}
 }
@@ -69,7 +71,8 @@ func overrun(t *testing.T) (r *rig, admitted []Key) {
 
 func TestWritesThatAreAlreadyRunningCannotTakeALedgerFarPastItsBudget(t *testing.T) {
 	r, _ := overrun(t)
-	if r.expect(Key{Text: "0"}, Answered); r.Bytes() > r.options.BudgetBytes*5/4 {
+	r.expect(Key{Text: "0"}, Answered)
+	if r.Bytes() > r.options.BudgetBytes*5/4 {
 		t.Errorf("the ledger has %d bytes", r.Bytes())
 	}
 }
@@ -86,7 +89,8 @@ func TestARestoredLedgerKnowsThatItHasForgottenOwnKeys(t *testing.T) {
 	for _, forgottenFirst := range []bool{true, false} {
 		r, key := newRig(t, 1<<20), Key{Text: "inherited", Own: true}
 		r.must(r.Put(key, answered("201")))
-		if r.wait(5 * time.Minute); forgottenFirst {
+		r.wait(5 * time.Minute)
+		if forgottenFirst {
 			r.wait(time.Hour)
 		}
 		r.must(Rebase(r.head))

@@ -47,7 +47,8 @@ func (s *script) ends(kind Kind, err error) { s.machine.Done(s.now, kind, err) }
 
 func (s *script) waitsForDeadline() {
 	s.t.Helper()
-	if s.wants(); s.machine.Deadline() == Never {
+	s.wants()
+	if s.machine.Deadline() == Never {
 		s.t.Fatal("it has no deadline")
 	}
 	s.now = s.machine.Deadline()

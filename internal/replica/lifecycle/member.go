@@ -248,7 +248,8 @@ func (m *Member) Done(now time.Duration, kind Kind, err error) {
 	}
 	switch kind {
 	case Load:
-		if m.phase = loaded; err == nil {
+		m.phase = loaded
+		if err == nil {
 			m.copy, m.idleTicks = open, 0
 		} else if !errors.Is(err, ErrNoCopy) {
 			m.Found = false
@@ -258,7 +259,8 @@ func (m *Member) Done(now time.Duration, kind Kind, err error) {
 			m.phase = left
 		}
 	case Join:
-		if m.phase = running; err != nil {
+		m.phase = running
+		if err != nil {
 			m.Fail(err)
 			m.phase = left
 		}
@@ -282,7 +284,8 @@ func (m *Member) Done(now time.Duration, kind Kind, err error) {
 			m.idleTicks = min(m.idleTicks, suspendAfterTicks-1)
 		}
 	case Resume:
-		if m.copy = open; err != nil {
+		m.copy = open
+		if err != nil {
 			m.copy = absent
 			m.Fail(err)
 		}
@@ -343,7 +346,8 @@ func (m *Member) Fetching() bool { return m.copy == fetching }
 
 // Fetched reports whether the new copy is complete and open.
 func (m *Member) Fetched(ok bool) {
-	if m.copy, m.idleTicks = absent, 0; ok {
+	m.copy, m.idleTicks = absent, 0
+	if ok {
 		m.copy = open
 	}
 }

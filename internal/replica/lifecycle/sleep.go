@@ -121,7 +121,8 @@ func (m *Member) Tick(now, sleepAfter time.Duration, unavailable bool) {
 // Hold has a suspended copy opened, and keeps it from being suspended until Release.
 // The caller may use the copy, if there is one, once [Member.Settled].
 func (m *Member) Hold(need Need) {
-	if m.holds++; need != Background {
+	m.holds++
+	if need != Background {
 		m.urgentHolds++
 	}
 	if need == Request {
@@ -131,7 +132,8 @@ func (m *Member) Hold(need Need) {
 
 // Release undoes a Hold.
 func (m *Member) Release(need Need) {
-	if m.holds--; need != Background {
+	m.holds--
+	if need != Background {
 		m.urgentHolds--
 	}
 	if need == Request {

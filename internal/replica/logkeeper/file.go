@@ -112,7 +112,8 @@ func (f *file) add(batches []applog.Batch) error {
 	added := weigh(batches...)
 	if !f.weighed || f.weight+added > f.limit {
 		kept, err := f.read()
-		if f.weight, f.weighed = weigh(kept...), true; err != nil || f.weight+added > f.limit {
+		f.weight, f.weighed = weigh(kept...), true
+		if err != nil || f.weight+added > f.limit {
 			return f.replace(newest(append(kept, batches...), f.limit/2))
 		}
 	}

@@ -119,7 +119,8 @@ func (k *Keeper) flush() {
 	batch := applog.Pack(lines)
 	var storing sync.WaitGroup
 	defer storing.Wait()
-	if storing.Go(func() { k.Store(batch) }); k.sending.AllowN(time.Now(), len(batch.Packed)) {
+	storing.Go(func() { k.Store(batch) })
+	if k.sending.AllowN(time.Now(), len(batch.Packed)) {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
 		k.cfg.Send(ctx, batch)
@@ -184,7 +185,8 @@ func (k *Keeper) IsNew() (isNew bool) {
 func (k *Keeper) CatchUp(ctx context.Context) {
 	stored, seen, keptWeight := k.stored(), applog.Seen{}, k.cfg.limit()/2
 	var since time.Time
-	if seen.AddNew(stored); weigh(stored...) >= keptWeight { // Older lines would only be dropped again.
+	seen.AddNew(stored)
+	if weigh(stored...) >= keptWeight { // Older lines would only be dropped again.
 		since = newest(stored, keptWeight)[0].End
 	}
 	k.Store(k.cfg.Fetch(ctx, seen, since)...)

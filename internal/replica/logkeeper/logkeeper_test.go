@@ -56,7 +56,8 @@ func newMember(dir string, other *member) *member {
 		Disk: countingDisk{m: m}, Dir: dir, Logger: slog.New(slog.DiscardHandler),
 		HasRoom: func() bool { return !m.full },
 		Send: func(_ context.Context, b applog.Batch) {
-			if m.sentBytes += len(b.Packed); m.other != nil {
+			m.sentBytes += len(b.Packed)
+			if m.other != nil {
 				m.other.Store(b)
 			}
 		},

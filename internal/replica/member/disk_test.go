@@ -86,11 +86,13 @@ func TestACopyThatIsPromisedRoomIsNotStoppedForItsTenantsShare(t *testing.T) {
 			node := &Node{Config: Config{Logger: slog.Default(), Disk: space}}
 			m := New(node, catalog.Service{Tenant: "alice"})
 			m.volumeMeasured = true
-			if node.ShareDisk(nil); node.RoomOfTenant("alice", freeBytes, false) < diskspace.ForCopy(stateBytes) {
+			node.ShareDisk(nil)
+			if node.RoomOfTenant("alice", freeBytes, false) < diskspace.ForCopy(stateBytes) {
 				continue
 			}
 			for promised++; m.volumeBytes < stateBytes; m.volumeBytes, space.freeBytes = m.volumeBytes+4*mib, space.freeBytes-4*mib {
-				if node.ShareDisk([]*Member{m}); m.FreeBytes() < diskspace.CopyReserveBytes {
+				node.ShareDisk([]*Member{m})
+				if m.FreeBytes() < diskspace.CopyReserveBytes {
 					t.Fatalf("with %d MiB free, a copy of %d MiB stops after %d", freeBytes/mib, stateBytes/mib, m.volumeBytes/mib)
 				}
 			}
@@ -110,7 +112,8 @@ func TestATenantWritesOnASmallDiskUntilOthersNeedTheRoom(t *testing.T) {
 		m.volumeMeasured, neighbour.volumeBytes, neighbour.volumeMeasured = true, neighbourBytes, true
 		for m.FreeBytes() >= diskspace.WriteReserveBytes {
 			m.volumeBytes, space.freeBytes = m.volumeBytes+mib, space.freeBytes-mib
-			if node.ShareDisk([]*Member{m, neighbour}); m.volumeBytes > 2*graceBytes && node.FileRoomOf("alice") >= 0 {
+			node.ShareDisk([]*Member{m, neighbour})
+			if m.volumeBytes > 2*graceBytes && node.FileRoomOf("alice") >= 0 {
 				t.Fatal("its images and scratch files may go on taking the room for others' deploys")
 			}
 		}
@@ -206,7 +209,8 @@ func TestATenantThatHasStoppedWritingIsNotPutBelowTheFloorByOthers(t *testing.T)
 	const mib = 1 << 20
 	d := fillUntilRefused(900*mib, 0, 1)
 	d.freeBytes = 200 * mib
-	if d.grow(); d.greedy[0].FreeBytes() < 190*mib {
+	d.grow()
+	if d.greedy[0].FreeBytes() < 190*mib {
 		t.Errorf("it sees %d MiB", d.greedy[0].FreeBytes()/mib)
 	}
 }

@@ -84,9 +84,12 @@ func (w *writeLimits) raise(headroom, held map[id.Tenant]int64, freeBytes, other
 		seenBytes := min(stoppedBytes, max(stoppedBytes-excessBytes, diskspace.FloorBytes+spareBytes)+f.lentBytes)
 		if seenBytes >= diskspace.FloorBytes+reliefBytes/2 {
 			f.looks = 0
-		} else if f.looks++; f.looks >= reliefLooks {
-			moreBytes := diskspace.FloorBytes + reliefBytes - seenBytes
-			f, seenBytes = floor{lentBytes: f.lentBytes + moreBytes}, seenBytes+moreBytes
+		} else {
+			f.looks++
+			if f.looks >= reliefLooks {
+				moreBytes := diskspace.FloorBytes + reliefBytes - seenBytes
+				f, seenBytes = floor{lentBytes: f.lentBytes + moreBytes}, seenBytes+moreBytes
+			}
 		}
 		w.floors[tenant], headroom[tenant] = f, max(headroom[tenant], freeBytes-seenBytes)
 	}

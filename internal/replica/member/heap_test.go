@@ -28,7 +28,8 @@ func TestOnlyAGreedyTenantsCopyIsKeptOutAndOnlyUntilItFits(t *testing.T) {
 			t.Errorf("a copy of tenant %q has %v", m.Sandbox.Tenant, *err)
 		}
 	}
-	if node.ShareHeap([]*Member{others[0], greedy}); greedy.noHeap.Load() != nil {
+	node.ShareHeap([]*Member{others[0], greedy})
+	if greedy.noHeap.Load() != nil {
 		t.Error("it is still kept out after its sibling has gone")
 	}
 }

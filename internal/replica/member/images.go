@@ -81,7 +81,8 @@ func (r *run) awaitsKeptImages() bool {
 
 func (k *keptImages) stop() {
 	k.mu.Lock()
-	if k.stopped = true; k.cancel != nil {
+	k.stopped = true
+	if k.cancel != nil {
 		k.cancel()
 	}
 	k.mu.Unlock()

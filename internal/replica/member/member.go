@@ -184,7 +184,8 @@ func (m *Member) Start(found bool, onExit func()) {
 	m.onExit = onExit
 	m.wasSuccessor.Store(m.catalog().isAwaited())
 	m.step(func() {
-		if m.life.Found = found; found {
+		m.life.Found = found
+		if found {
 			m.life.Use(1)
 		}
 	})
@@ -222,7 +223,8 @@ func (m *Member) stepLocked(event func()) {
 		m.timerAt, m.timer = at, time.AfterFunc(at-now, func() { m.step(func() { m.timerAt = lifecycle.Never }) })
 	}
 	m.busyness.Store(m.life.Busyness())
-	if m.next.state, m.next.awake = m.life.State(), m.life.Awake(); m.next != *m.view.Load() {
+	m.next.state, m.next.awake = m.life.State(), m.life.Awake()
+	if m.next != *m.view.Load() {
 		m.view.Store(new(m.next))
 		m.changed.Broadcast()
 	}
@@ -268,7 +270,8 @@ func (m *Member) WithLead(f func(*Lead) error) error {
 // Use counts signs that the service is in use, and wakes the member.
 func (m *Member) Use(count int64) {
 	v := m.view.Load()
-	if m.step(func() { m.life.Use(count) }); !v.awake {
+	m.step(func() { m.life.Use(count) })
+	if !v.awake {
 		m.monitorPeers(v)
 	}
 }

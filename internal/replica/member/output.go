@@ -62,7 +62,8 @@ func (o *Output) tick(v *view) {
 	if o.hasJoined && !v.awake || v.standing.leader.Node == "" {
 		return
 	}
-	if o.hasJoined = true; v.awake {
+	o.hasJoined = true
+	if v.awake {
 		term := v.run.driver.Status().Term
 		if term == o.caughtUpIn {
 			return

@@ -73,7 +73,8 @@ func (m *Member) keepRejoinTurn() {
 	for {
 		patience, cancel := context.WithTimeout(m.ctx, rejoinPatience)
 		err := m.changed.Until(patience, m.hasRejoined)
-		if cancel(); err == nil || m.ctx.Err() != nil {
+		cancel()
+		if err == nil || m.ctx.Err() != nil {
 			return
 		}
 		if _, err := m.node.Catalog.FetchStored(m.ctx, m.ID.Name); !errors.Is(err, catalog.ErrUnavailable) {

@@ -76,7 +76,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		isCopy, isUnfit := other.Kind == driver.Full && other.HasCopy, v.lead != nil && v.lead.Reconciler.Unfit(other.Node)
 		if keepsLog && other.Voter && !other.Uninformed && (isCopy || !isUnfit) {
 			site := reconcile.PresentSite(nodes, other)
-			if voters[site]++; isCopy && !isUnfit {
+			voters[site]++
+			if isCopy && !isUnfit {
 				copies[site] = true
 			}
 		}
@@ -111,18 +112,21 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		return
 	}
 	p := v.primary()
-	if r.Asleep = r.Asleep && p == nil; r.Asleep {
+	r.Asleep = r.Asleep && p == nil
+	if r.Asleep {
 		r.Serving, r.Problem = true, ""
 		return
 	}
-	if r.Problem = status.AppStarting; p == nil {
+	r.Problem = status.AppStarting
+	if p == nil {
 		return
 	}
 	stats := p.Stats()
 	if stats.NoLiveReaders != nil {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("Snapshot readers stand in for the live ones, because %v.", stats.NoLiveReaders))
 	}
-	if r.Streams, r.Connections = p.Streams(), p.Connections(); !stats.Healthy {
+	r.Streams, r.Connections = p.Streams(), p.Connections()
+	if !stats.Healthy {
 		r.FailedStarts = stats.AppFailures
 	}
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes

@@ -129,7 +129,8 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 		config.Mark = s.Mark()
 	}
 	start := driver.Start
-	if r.imported = found; found {
+	r.imported = found
+	if found {
 		start = driver.Found
 		r.archiver.Found()
 	}
@@ -172,7 +173,8 @@ func (r *run) observe() {
 	if s := r.view.Load().store; s != nil && r.lastLeader != "" && r.lastLeader != r.node.Self && group.Leader != r.lastLeader {
 		s.Reader.ExpectNewPrimary()
 	}
-	if r.lastLeader = group.Leader; group.Leader != "" && group.Leader != r.node.Self {
+	r.lastLeader = group.Leader
+	if group.Leader != "" && group.Leader != r.node.Self {
 		r.leaderMemory.SawAnotherLead()
 	}
 	_ = r.checkSpread() // while the new copies are sure to be up
@@ -182,7 +184,8 @@ func (r *run) observe() {
 	}
 	r.step(func() {
 		s := &standing{nodes: group.Nodes(), leader: r.next.standing.leader, witness: group.Kind == driver.Witness, mayAnswer: group.Admitted && group.HasCopy}
-		if s.voters = votersOf(group); len(s.nodes) == 0 {
+		s.voters = votersOf(group)
+		if len(s.nodes) == 0 {
 			s.nodes = r.next.standing.nodes
 		}
 		for _, m := range group.Members {
@@ -334,7 +337,8 @@ func (m *Member) Tick(freeBytes int64) {
 	if r == nil {
 		return
 	}
-	if r.keepsLittleLog = !v.awake && (r.keepsLittleLog || fellAsleep && r.allUp()); v.awake {
+	r.keepsLittleLog = !v.awake && (r.keepsLittleLog || fellAsleep && r.allUp())
+	if v.awake {
 		m.monitorPeers(v)
 	}
 	if v.lead != nil {
@@ -347,7 +351,8 @@ func (m *Member) Tick(freeBytes int64) {
 	m.tickJobs(v)
 	m.Output.tick(v)
 	m.HeedNews() // it may have come between two runs
-	if r.archiver.Tick(!v.awake); freeBytes < diskspace.ImageReserveBytes {
+	r.archiver.Tick(!v.awake)
+	if freeBytes < diskspace.ImageReserveBytes {
 		r.archiver.Relieve()
 	}
 	r.fitLogTo(freeBytes)

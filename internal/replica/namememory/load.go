@@ -59,7 +59,8 @@ func (l *Load) End(openBytes int64) {
 	if l.ended {
 		return
 	}
-	if l.ended = true; l.heldBytes > 0 {
+	l.ended = true
+	if l.heldBytes > 0 {
 		s.refusedBytes = 0
 	}
 	a.loadingBytes -= l.heldBytes

@@ -32,7 +32,8 @@ func TestServicesThatGrowBetweenTwoCountsShareOneBudget(t *testing.T) {
 	if allBytes > 256*mib+4*graceBytes {
 		t.Errorf("they have %d MiB", allBytes/mib)
 	}
-	if a.Recount(nil); fill(a.NewShare(), 0) < 200*mib {
+	a.Recount(nil)
+	if fill(a.NewShare(), 0) < 200*mib {
 		t.Error("services that have ended still count")
 	}
 }
@@ -52,7 +53,8 @@ func TestAStoredStateThatIsPastItsLimitCanStillStartAndDelete(t *testing.T) {
 		t.Error("the node refuses a copy that it could hold, or takes one that would end it")
 	}
 	bytes := fill(s, storedBytes)
-	if s.Relieve(); bytes != storedBytes+graceBytes || !s.Grow(bytes, fileBytes) {
+	s.Relieve()
+	if bytes != storedBytes+graceBytes || !s.Grow(bytes, fileBytes) {
 		t.Fatalf("it could add %d bytes, or none for a DELETE", bytes-storedBytes)
 	}
 	for range 100 {

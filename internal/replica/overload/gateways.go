@@ -45,7 +45,8 @@ type Gateways struct {
 func (g *Gateways) Refusing(node id.Node) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.forgetCalm(); g.heard == nil {
+	g.forgetCalm()
+	if g.heard == nil {
 		g.heard = map[id.Node]time.Time{}
 	}
 	if _, known := g.heard[node]; !known {

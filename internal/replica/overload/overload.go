@@ -71,7 +71,8 @@ func (w *Watch) watch(ctx context.Context, before uint64) {
 		if n := w.refusals.Load(); n > seen {
 			b := bottleneck(last, usage)
 			seen, calm = n, -1
-			if w.bottleneck.Store(&b); !reported[b] {
+			w.bottleneck.Store(&b)
+			if !reported[b] {
 				reported[b] = true
 				w.Report("overloaded", "refusing requests, because "+b.Advice())
 			}

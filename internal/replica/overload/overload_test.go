@@ -35,7 +35,8 @@ func TestAnOverloadIsReportedOnceWithItsBottleneck(t *testing.T) {
 			if got := []string{<-events, <-events}; !slices.Equal(got, []string{"overloaded", "overload-ended"}) {
 				t.Errorf("the events are %v", got)
 			}
-			if synctest.Wait(); w.Bottleneck() != "" {
+			synctest.Wait()
+			if w.Bottleneck() != "" {
 				t.Error("the overload has not ended")
 			}
 		})
@@ -54,7 +55,8 @@ func TestAGatewayIsReportedOnceForEachSpellOfRefusals(t *testing.T) {
 			if warnings := g.Warnings(); events != spell || len(warnings) != 1 || !strings.Contains(warnings[0], "paris-1") {
 				t.Errorf("there are %d events, and the warnings are %q", events, warnings)
 			}
-			if <-time.After(calmIntervals * interval); g.Warnings() != nil {
+			<-time.After(calmIntervals * interval)
+			if g.Warnings() != nil {
 				t.Error("the warning has not ended")
 			}
 		}

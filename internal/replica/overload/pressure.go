@@ -58,7 +58,8 @@ func (g *Gauge) watch() {
 	for mean := 0.0; ; {
 		time.Sleep(sampleGap)
 		mean += sampleWeight * (float64(min(g.runQueue(), longestQueue)) - mean)
-		if g.percent.Store(uint32(100 * mean)); g.Pressure() == 0 {
+		g.percent.Store(uint32(100 * mean))
+		if g.Pressure() == 0 {
 			return
 		}
 	}

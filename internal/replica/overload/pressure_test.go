@@ -46,7 +46,8 @@ func TestOnlyALastingRunQueueIsPressure(t *testing.T) {
 					t.Errorf("the pressure reached %d", highest)
 				}
 				queue.Store(0)
-				if <-time.After(5 * time.Second); g.Pressure() != 0 || g.watching.Load() {
+				<-time.After(5 * time.Second)
+				if g.Pressure() != 0 || g.watching.Load() {
 					t.Errorf("an idle node is still watched, with a pressure of %d", g.Pressure())
 				}
 			})

@@ -168,7 +168,8 @@ func follow(ctx context.Context, feed *transfer.Partial, s *store.Store) error {
 // open lets reads in, once the likely blocks have arrived and the copy has caught up.
 func (c *Copy) open(ctx context.Context, feed *transfer.Partial, s *store.Store, began time.Time) error {
 	notify.Await(ctx, feed.Warm())
-	if c.catchUp(ctx, s); ctx.Err() != nil {
+	c.catchUp(ctx, s)
+	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	c.store.Store(s)
@@ -194,7 +195,8 @@ func (c *Copy) catchUp(ctx context.Context, s follower) {
 		inTime, cancel := context.WithTimeout(ctx, maxLag)
 		err = s.Await(inTime, func() bool { return s.Version() >= goal })
 		cancel()
-		if c.behind.Store(err != nil); err == nil {
+		c.behind.Store(err != nil)
+		if err == nil {
 			return
 		}
 	}

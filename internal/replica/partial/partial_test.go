@@ -64,13 +64,15 @@ func TestACopyWhoseFeedFallsBehindTheLeaderStopsAnswering(t *testing.T) {
 		var committed, asks atomic.Uint64 // While committed is zero, the leader cannot be reached.
 		c, s := &Copy{wasRead: make(chan struct{}, 1)}, new(fedStore)
 		c.cfg.AskCommitted = func(context.Context) (id.Version, error) {
-			if asks.Add(1); committed.Load() == 0 {
+			asks.Add(1)
+			if committed.Load() == 0 {
 				return 0, context.DeadlineExceeded
 			}
 			return id.Version(committed.Load()), nil
 		}
 		go c.keepUp(t.Context(), s)
-		if time.Sleep(time.Minute); asks.Load() > 0 {
+		time.Sleep(time.Minute)
+		if asks.Load() > 0 {
 			t.Error("it would keep an idle service awake")
 		}
 		for _, step := range []struct {
@@ -80,7 +82,8 @@ func TestACopyWhoseFeedFallsBehindTheLeaderStopsAnswering(t *testing.T) {
 			s.version.Store(step.fed)
 			committed.Store(step.committed)
 			notify.Wake(c.wasRead)
-			if time.Sleep(time.Minute); c.behind.Load() != step.behind {
+			time.Sleep(time.Minute)
+			if c.behind.Load() != step.behind {
 				t.Errorf("at %+v, behind is %t", step, !step.behind)
 			}
 		}

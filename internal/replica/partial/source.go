@@ -55,7 +55,8 @@ func Send(ctx context.Context, s *store.Store, fit func() error, stream io.ReadW
 func surplusBytes(s volume.Stats) int64 { return s.DiskBytes - s.StateBytes - s.SystemBytes }
 
 func stepOf(committed driver.Entry) (step transfer.Step, err error) {
-	if step.Data = encodeEntry(committed); committed.Data == nil {
+	step.Data = encodeEntry(committed)
+	if committed.Data == nil {
 		return step, nil
 	}
 	e, err := entry.Decode(committed.Data)

@@ -99,7 +99,8 @@ func TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt(t *testing.T) {
 		}
 		synctest.Wait()
 		hook := r.callBack()
-		if <-time.After(100 * time.Millisecond); !notify.Closed(hook.done) {
+		<-time.After(100 * time.Millisecond)
+		if !notify.Closed(hook.done) {
 			r.t.Error("the call back is held")
 		} else {
 			testkit.Check(r.t, hook.err)

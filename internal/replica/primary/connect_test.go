@@ -107,7 +107,8 @@ func TestACallsCutDoesNotWaitForTheWriteThatMakesIt(t *testing.T) {
 		write, began := r.post("b", "/slow"), time.Now() // on the bubble's clock
 		synctest.Wait()
 		testkit.Must(io.WriteString(apps, "?"))
-		if testkit.Must(conn.Read(make([]byte, 1))); time.Since(began) >= patience {
+		testkit.Must(conn.Read(make([]byte, 1)))
+		if time.Since(began) >= patience {
 			r.t.Errorf("the call was held for %v", time.Since(began))
 		}
 		close(r.finishSlow)

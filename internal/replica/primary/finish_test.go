@@ -65,7 +65,8 @@ func TestWhatAnAppWroteAsItStoppedIsAwaitedWhileEntriesCommit(t *testing.T) {
 				finished <- err
 			}()
 			for range 6 {
-				if <-time.After(lastCommitTimeout * 2 / 3); progresses {
+				<-time.After(lastCommitTimeout * 2 / 3)
+				if progresses {
 					r.primary.Committed(0, r.volume.Stats().Version) // a part of the cut, but not its last
 				}
 			}
@@ -86,7 +87,8 @@ func TestAnAppThatHasFinishedStaysStoppedUntilTheStopIsCalledOff(t *testing.T) {
 		var restart func()
 		finished := make(chan struct{})
 		go func() { defer close(finished); restart = testkit.Must(r.primary.Finish()) }()
-		if <-time.After(time.Second); notify.Closed(finished) {
+		<-time.After(time.Second)
+		if notify.Closed(finished) {
 			r.t.Error("Finish returned before the app's last write had committed")
 		}
 		r.releaseCommits()
@@ -125,7 +127,8 @@ func TestRoomIsLentToEachStartUntilItIsHealthy(t *testing.T) {
 		for start := range 2 {
 			<-time.After(r.startTime / 2)
 			starting := r.loans.Load()
-			if <-time.After(r.startTime); starting != 1 || r.loans.Load() != 0 {
+			<-time.After(r.startTime)
+			if starting != 1 || r.loans.Load() != 0 {
 				r.t.Errorf("run %d had %d loans as it started, and %d once healthy", start, starting, r.loans.Load())
 			}
 			r.primary.app.current().kill(errors.New("a crash"))
@@ -141,7 +144,8 @@ func TestAStopBetweenTwoRunsHoldsBackTheNext(t *testing.T) {
 			<-time.After(time.Millisecond)
 		}
 		restart := r.primary.app.stop(r.t.Context(), time.Minute)
-		if <-time.After(time.Minute); r.launches.Load() != 2 {
+		<-time.After(time.Minute)
+		if r.launches.Load() != 2 {
 			r.t.Errorf("the app was started %d times", r.launches.Load())
 		}
 		restart()
@@ -157,7 +161,8 @@ func TestAStallDoesNotHoldAnAppDuringItsGrace(t *testing.T) {
 		<-time.After(3 * time.Second)
 		defer testkit.Must(r.primary.drains.hold(context.Background()))()
 		expectHolds := func(when string, want int32) {
-			if <-time.After(time.Second); r.holds.Load() != want {
+			<-time.After(time.Second)
+			if r.holds.Load() != want {
 				r.t.Errorf("%s the grace, the mount has %d holds", when, r.holds.Load())
 			}
 		}

@@ -67,7 +67,8 @@ func TestARunningFloodCommitsNoStateOnWhichTheAppCouldNotStart(t *testing.T) {
 		r.volume.SetQuota(1 << 20)
 		r.get()
 		r.expect(flooding, "refused full")
-		if r.failOver(); !r.primary.cfg.Head.Fits(1 << 20) {
+		r.failOver()
+		if !r.primary.cfg.Head.Fits(1 << 20) {
 			r.t.Error("the flood has been committed")
 		}
 	})

@@ -50,12 +50,14 @@ func TestNoCutIsQuietUntilAStreamedWriteHasEnded(t *testing.T) {
 		s := r.subscribe(r.post("a", "/progress"))
 		for _, key := range []string{"2", "3"} {
 			<-time.After(4 * time.Minute)
-			if r.expect(r.post(key, "/"), key); isQuiet() || !r.primary.Working(true) {
+			r.expect(r.post(key, "/"), key)
+			if isQuiet() || !r.primary.Working(true) {
 				r.t.Error("readers may be shown half of the write, or the service fall asleep under it")
 			}
 		}
 		testkit.Check(r.t, s.app.Close())
-		if s.expect("end"); !isQuiet() {
+		s.expect("end")
+		if !isQuiet() {
 			r.t.Error("readers are never shown the write")
 		}
 	})

@@ -96,7 +96,8 @@ func TestAWriteThatMayNotHaveEndedBarsLiveReadersUntilTheNextStart(t *testing.T)
 		withLiveReaders(t, health, func(r *rig) {
 			<-r.post("a", uri).done
 			r.expect(r.post("b", "/"), "2")
-			if r.expectShown(toSnapshots); r.primary.Stats().NoLiveReaders == nil {
+			r.expectShown(toSnapshots)
+			if r.primary.Stats().NoLiveReaders == nil {
 				r.t.Errorf("after %s the tenant is not told", uri)
 			}
 			testkit.Check(r.t, r.primary.app.current().Close())
@@ -458,7 +459,8 @@ func TestReadersCatchUpSoonAfterManyDrainsThoughHealthIsSlow(t *testing.T) {
 func TestOnePassOverTheFilesFollowsHealth(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		r.changeDuringWrite("whole", true)
-		if r.expectShown(toAll); r.extraPasses.Load() != 1 {
+		r.expectShown(toAll)
+		if r.extraPasses.Load() != 1 {
 			t.Errorf("there were %d", r.extraPasses.Load())
 		}
 	})

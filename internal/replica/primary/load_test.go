@@ -146,7 +146,8 @@ func TestOverlappingSlowWritesLeaveQuietCutsForReaders(t *testing.T) {
 			quiet = stats.Cuts - stats.UnquietCuts
 		}
 		for _, a := range writes {
-			if <-a.done; a.err != nil {
+			<-a.done
+			if a.err != nil {
 				r.t.Fatal(a.err)
 			}
 		}

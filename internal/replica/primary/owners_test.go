@@ -80,7 +80,8 @@ func TestLocksHideWorkFromTheSnapshotsOfASpecWithScratch(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		r.scratch = []string{"cache"}
 		r.locked.Store(true)
-		if r.failOver(); !r.primary.cfg.Spec.WatchesLocks() {
+		r.failOver()
+		if !r.primary.cfg.Spec.WatchesLocks() {
 			r.t.Error("the mount would report no lock")
 		}
 		<-time.After(2 * slowStart)

@@ -142,7 +142,8 @@ func (h *history) audit() {
 		if ran[key] {
 			h.t.Errorf("key %s ran twice", key)
 		}
-		if ran[key] = true; !h.mayHaveRun[key] {
+		ran[key] = true
+		if !h.mayHaveRun[key] {
 			h.t.Errorf("key %s ran, and was only ever refused", key)
 		}
 	}

@@ -53,7 +53,8 @@ func TestLongReadsShareTheAppWithAWriteThatIsSlowInItself(t *testing.T) {
 		r.expect(r.get(), "2")
 		close(r.finishSlow)
 		for _, a := range append(polls, slow) {
-			if <-a.done; a.err != nil {
+			<-a.done
+			if a.err != nil {
 				t.Fatal(a.err)
 			}
 		}

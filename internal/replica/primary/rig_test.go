@@ -135,7 +135,8 @@ func newRig(t *testing.T) *rig {
 	}
 	r := &rig{t: t, volume: v, callers: [][]string{{"cookie"}}, finishSlow: make(chan struct{}), appEnds: make(chan net.Conn, 1)}
 	r.activity = make(chan struct{})
-	if r.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()}); err != nil {
+	r.spool, err = exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()})
+	if err != nil {
 		t.Fatal(err)
 	}
 	r.failOver()
@@ -247,7 +248,8 @@ func (r *rig) Propose(data []byte) error {
 	defer r.mu.Unlock()
 	e, _ := entry.Decode(data)
 	r.lastLocks, r.lastQuiet = e.Moment.Locks, e.Moment.Quiet
-	if r.proposed = append(r.proposed, data); !r.holding {
+	r.proposed = append(r.proposed, data)
+	if !r.holding {
 		r.commit()
 	}
 	return nil
@@ -261,7 +263,8 @@ func (r *rig) Confirm(ctx context.Context) error {
 	if r.farQuorum.Load() && !notify.Sleep(ctx, farRoundTrip) {
 		return ctx.Err()
 	}
-	if r.confirms.Add(1); r.deposed.Load() {
+	r.confirms.Add(1)
+	if r.deposed.Load() {
 		return errors.New("deposed")
 	}
 	return nil

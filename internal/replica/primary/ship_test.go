@@ -11,7 +11,8 @@ func TestACutIsEncodedBesideAnEarlierOneAndProposedAfterIt(t *testing.T) {
 		first := r.post("b", "/")
 		r.expect(first, "held")
 		second := r.post("c", "/")
-		if r.expect(second, "held"); r.encoded.Load() != before+1 {
+		r.expect(second, "held")
+		if r.encoded.Load() != before+1 {
 			t.Error("the second cut has waited to be encoded")
 		}
 		r.expect(first, "held")

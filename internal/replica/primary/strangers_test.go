@@ -50,7 +50,8 @@ func TestAStrangersLongPollsCostOnlyThatClient(t *testing.T) {
 						poll := r.sendFrom(ctx, stranger, http.MethodGet, fmt.Sprint("/slow;", i), map[bool]string{true: fmt.Sprint(i)}[c.keyed])
 						go func() {
 							defer hangUp()
-							if <-poll.done; poll.outcome() == "refused full" {
+							<-poll.done
+							if poll.outcome() == "refused full" {
 								refused.Add(1)
 							}
 						}()
@@ -58,7 +59,8 @@ func TestAStrangersLongPollsCostOnlyThatClient(t *testing.T) {
 					}
 				}()
 				<-time.After(2 * time.Second) // Its first polls look like anybody's requests.
-				if r.expectService(12 * time.Second); refused.Load() == 0 && c.patience > time.Minute {
+				r.expectService(12 * time.Second)
+				if refused.Load() == 0 && c.patience > time.Minute {
 					t.Error("none of the stranger's polls was refused")
 				}
 			})
@@ -96,7 +98,8 @@ func TestOneClientGetsOnlyItsShareOfLongPolls(t *testing.T) {
 			go func() {
 				for {
 					c := r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/slow", "")
-					if <-c.done; !exchange.IsOverloaded(c.err) {
+					<-c.done
+					if !exchange.IsOverloaded(c.err) {
 						return
 					}
 					<-time.After(time.Second)
@@ -112,7 +115,8 @@ func TestOneClientGetsOnlyItsShareOfLongPolls(t *testing.T) {
 		poll := r.sendFrom(r.t.Context(), customer, http.MethodGet, "/slow", "")
 		r.expectService(2 * time.Second)
 		close(r.finishSlow)
-		if <-poll.done; poll.err != nil {
+		<-poll.done
+		if poll.err != nil {
 			t.Errorf("the customer's poll got %v", poll.err)
 		}
 	})
@@ -159,7 +163,8 @@ func TestALongPollEndsWithItsClientUnlessItIsAWrite(t *testing.T) {
 		write := r.sendFrom(ctx, customer, http.MethodGet, "/slow", "a")
 		<-time.After(time.Second / 4)
 		hangUp()
-		if <-time.After(time.Second / 4); r.inApp.Load() != 2 {
+		<-time.After(time.Second / 4)
+		if r.inApp.Load() != 2 {
 			t.Error("a read that may only be slow has given up its place")
 		}
 		testkit.Polling{Every: time.Second / 4, For: 2 * time.Second}.Await(t, "the read to leave the app", func() bool { return r.inApp.Load() == 1 })
@@ -191,7 +196,8 @@ func TestAClientWhoseWritesKeepHangingIsBarred(t *testing.T) {
 		hang("/hang;b")
 		r.expect(post(stranger, "/hang;c"), "refused full")
 		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/", ""), "7")
-		if r.expectService(time.Second); r.launches.Load() != 4 {
+		r.expectService(time.Second)
+		if r.launches.Load() != 4 {
 			t.Errorf("the app was started %d times", r.launches.Load())
 		}
 		<-time.After(5 * time.Minute)
@@ -343,7 +349,8 @@ func TestLongPollsDoNotKeepWritesFromASmallLedger(t *testing.T) {
 				<-time.After(50 * time.Millisecond)
 			}
 			<-time.After(3 * time.Second)
-			if r.expectService(5 * time.Second); r.inApp.Load() != polls {
+			r.expectService(5 * time.Second)
+			if r.inApp.Load() != polls {
 				r.t.Errorf("%d polls by %s are in the app", r.inApp.Load(), method)
 			}
 		})

@@ -238,7 +238,8 @@ func TestADrainWaitsForAStreamedWriteAndReleasesItsEnd(t *testing.T) {
 			s.expect("half")
 			drained := make(chan struct{})
 			go func() { defer close(drained); testkit.Must(r.primary.drains.hold(r.t.Context())) }()
-			if <-time.After(10 * time.Second); notify.Closed(drained) {
+			<-time.After(10 * time.Second)
+			if notify.Closed(drained) {
 				r.t.Fatalf("the drain did not wait for %s", uri)
 			}
 			testkit.Check(r.t, s.app.Close())
@@ -259,7 +260,8 @@ func TestOnlyWritesThatAskForEventsWaitWhileStreamedOnesRunOut(t *testing.T) {
 		r.expect(r.post("b", "/"), "2")
 		asking := &exchange.Request{Method: http.MethodGet, URI: "/stream", Write: true, Key: "c", Header: http.Header{"Accept": {"text/event-stream"}}}
 		r.expect(r.send(r.t.Context(), asking), "refused starting")
-		if testkit.Check(r.t, s.app.Close()); !<-waited {
+		testkit.Check(r.t, s.app.Close())
+		if !<-waited {
 			r.t.Error("it says that there was nothing to wait for")
 		}
 	})
@@ -325,7 +327,8 @@ func TestANewPrimaryTellsReadersThatNoWriteIsRunning(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.unquiet = true
 		r.failOver()
-		if <-time.After(time.Second); r.primary.Stats().BytesShipped == 0 {
+		<-time.After(time.Second)
+		if r.primary.Stats().BytesShipped == 0 {
 			r.t.Error("readers are not shown the last version until the next request")
 		}
 	})
@@ -364,7 +367,8 @@ func TestADrainWaitsForASlowGetOnAWriteRoute(t *testing.T) {
 		<-time.After(2 * time.Second)
 		drained := make(chan struct{})
 		go func() { defer close(drained); testkit.Must(r.primary.drains.hold(r.t.Context())) }()
-		if <-time.After(10 * time.Second); notify.Closed(drained) {
+		<-time.After(10 * time.Second)
+		if notify.Closed(drained) {
 			r.t.Fatal("the drain did not wait")
 		}
 		close(r.finishSlow)
@@ -415,7 +419,8 @@ func TestLongPollsHoldNoPlaces(t *testing.T) {
 							key = fmt.Sprint(client, "-", round)
 						}
 						c := r.poll(key)
-						if <-c.done; c.err != nil {
+						<-c.done
+						if c.err != nil {
 							<-time.After(time.Second / 2)
 						}
 					}

@@ -16,7 +16,8 @@ func TestAContainerThatDoesNotDieEndsItsPrimary(t *testing.T) {
 		app.undying.Store(true)
 		defer func() { app.undying.Store(false); _ = app.Close() }()
 		current.restart <- errors.New("a write hangs")
-		if synctest.Wait(); !errors.Is(r.primary.Err(), errUndying) {
+		synctest.Wait()
+		if !errors.Is(r.primary.Err(), errUndying) {
 			r.t.Fatalf("the primary goes on waiting, with the error %v", r.primary.Err())
 		}
 		r.primary.Stop()

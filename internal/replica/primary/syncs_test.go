@@ -175,7 +175,8 @@ func TestASyncsCutDoesNotWaitForTheRequestThatMadeIt(t *testing.T) {
 		request := r.post("a", "/slow")
 		synctest.Wait()
 		began := time.Now()
-		if testkit.Check(t, <-db.sync()); time.Since(began) >= patience {
+		testkit.Check(t, <-db.sync())
+		if time.Since(began) >= patience {
 			t.Errorf("the sync took %v on the fake clock", time.Since(began))
 		}
 		close(r.finishSlow)

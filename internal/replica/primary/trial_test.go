@@ -51,7 +51,8 @@ func TestAFailedTrialStartNamesTheServicesThatItCalled(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.failTrial()
 		r.primary.NoteCall("billing.internal")
-		if <-r.primary.Done(); !strings.Contains(r.primary.Err().Error(), "billing.internal") {
+		<-r.primary.Done()
+		if !strings.Contains(r.primary.Err().Error(), "billing.internal") {
 			r.t.Errorf("it has ended with: %v", r.primary.Err())
 		}
 	})

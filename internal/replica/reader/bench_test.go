@@ -88,7 +88,8 @@ func (s *samples) add(began time.Time) {
 }
 
 func (s *samples) report(b *testing.B, name string) {
-	if slices.Sort(s.times); len(s.times) > 0 {
+	slices.Sort(s.times)
+	if len(s.times) > 0 {
 		b.ReportMetric(float64(s.times[len(s.times)/2].Microseconds()), name+"-p50-µs")
 		b.ReportMetric(float64(s.times[len(s.times)*99/100].Microseconds()), name+"-p99-µs")
 	}
@@ -180,7 +181,8 @@ func BenchmarkPrimaryRestart(b *testing.B) {
 			refused.Add(1)
 			return
 		}
-		if reads.add(began); time.Since(began) > 10*time.Millisecond {
+		reads.add(began)
+		if time.Since(began) > 10*time.Millisecond {
 			slow.Add(1)
 		}
 	})

@@ -106,7 +106,8 @@ func TestSQLiteHasReadersOnlyOnceItsIndexIsDeclared(t *testing.T) {
 			return strings.Contains(g.Stats().Unfit, `"app.db-shm"`)
 		})
 		g.declareDisposable("app.db-shm")
-		if g.wantRead(count, g.write("/sql", "DELETE FROM t"), "0"); g.Stats().Unfit != "" {
+		g.wantRead(count, g.write("/sql", "DELETE FROM t"), "0")
+		if g.Stats().Unfit != "" {
 			t.Error("the reader is still called unfit")
 		}
 	})

@@ -24,7 +24,8 @@ var (
 
 // noteFailure takes a read that got a 5xx or no answer. The caller holds r.mu.
 func (r *Reader) noteFailure(now time.Time, in *instance) {
-	if in.failuresInARow++; in.failuresInARow >= maxFailuresInARow {
+	in.failuresInARow++
+	if in.failuresInARow >= maxFailuresInARow {
 		r.retireFaulty(now, in, errKeepsFailing)
 	}
 	isRunning := !in.retired && r.ctx.Err() == nil
@@ -36,7 +37,8 @@ func (r *Reader) noteFailure(now time.Time, in *instance) {
 		isHealthy := in.app.Healthy(healthPatience)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if in.isProbed = false; !isHealthy {
+		in.isProbed = false
+		if !isHealthy {
 			r.retireFaulty(time.Now(), in, errUnhealthy)
 		}
 	})

@@ -73,10 +73,12 @@ func TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped(t *testing.T)
 				version, _ := f.Within(0, time.Minute, func() (id.Version, error) { return latest, err })
 				return version
 			}
-			if read(1, nil); read(0, errors.New("cut off")) != 1 {
+			read(1, nil)
+			if read(0, errors.New("cut off")) != 1 {
 				t.Fatal("a copy that has just been cut off does not answer")
 			}
-			if meanwhile(n); read(2, nil) != 0 {
+			meanwhile(n)
+			if read(2, nil) != 0 {
 				t.Errorf("%s, and the copy answers beyond its bound", name)
 			}
 			if got := read(2, nil); got != 2 {
@@ -125,14 +127,16 @@ func TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen(t *testin
 			return ok
 		}
 		cutOff := func() (id.Version, error) { return 0, errors.New("cut off") }
-		if answers(func() (id.Version, error) { return 1, nil }); !answers(cutOff) {
+		answers(func() (id.Version, error) { return 1, nil })
+		if !answers(cutOff) {
 			t.Fatal("a copy that has just been cut off does not answer")
 		}
 		time.Sleep(time.Hour)
 		if stopped = time.Hour; !answers(cutOff) {
 			t.Error("the copy has noticed the stop, so docs/guarantees.md is out of date")
 		}
-		if time.Sleep(time.Minute); answers(cutOff) {
+		time.Sleep(time.Minute)
+		if answers(cutOff) {
 			t.Error("the copy answers beyond its bound, though its clocks run again")
 		}
 	})
@@ -148,7 +152,8 @@ func TestAStalenessBoundRunsOutAtALoneNodeThatReachesItsPrimary(t *testing.T) {
 			return version
 		}
 		read(1)
-		if time.Sleep(time.Hour); read(2) == 1 {
+		time.Sleep(time.Hour)
+		if read(2) == 1 {
 			t.Error("the copy answers beyond its bound")
 		}
 	})

@@ -89,7 +89,8 @@ func (g *gate) isBlocked(now time.Duration) bool {
 func (g *gate) enqueue() *ticket {
 	t := &ticket{Request: make(chan error, 1)}
 	g.update(func(now time.Duration) {
-		if t.Arrived = now; g.isBlocked(now) {
+		t.Arrived = now
+		if g.isBlocked(now) {
 			t.Request <- errBlocked
 		} else if !g.controller.Enqueue(now, t) {
 			t.Request <- errExcess

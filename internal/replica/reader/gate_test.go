@@ -16,7 +16,8 @@ func TestAnOverloadIsNoticedThoughSnapshotsKeepReplacingEachOther(t *testing.T) 
 		var clients sync.WaitGroup
 		var refused atomic.Int64
 		for i := range 1400 { // in 7 s, for an app that takes 100 a second
-			if <-time.After(5 * time.Millisecond); i%200 == 0 {
+			<-time.After(5 * time.Millisecond)
+			if i%200 == 0 {
 				r.install(&instance{stop: func() {}}, 0)
 			}
 			clients.Go(func() {
@@ -73,7 +74,8 @@ func TestALiveReaderWaitsForReadsThatItsLoadMakesSlow(t *testing.T) {
 			for range test.queued {
 				r.gate.enqueue()
 			}
-			if r.advanceIfDue(now); in.paused != test.wantPause {
+			r.advanceIfDue(now)
+			if in.paused != test.wantPause {
 				t.Errorf("%s: paused is %v", name, in.paused)
 			}
 			if in.paused && (r.startIfDue(now) != never || r.starting != nil) {
@@ -99,7 +101,8 @@ func TestALiveReaderWhoseReadsAreAllSlowIsGivenLongerToDrain(t *testing.T) {
 func TestOnlyAQueueSoonAfterAFailoverIsABacklog(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		r := &Reader{gate: newGate(time.Minute)}
-		if r.ExpectBacklog(); r.Backlogged() {
+		r.ExpectBacklog()
+		if r.Backlogged() {
 			t.Error("a reader without a queue has a backlog")
 		}
 		for range 100 {
@@ -108,7 +111,8 @@ func TestOnlyAQueueSoonAfterAFailoverIsABacklog(t *testing.T) {
 		if !r.Backlogged() {
 			t.Error("a queue is no backlog")
 		}
-		if <-time.After(5 * time.Second); r.Backlogged() || !r.gate.hasQueue() {
+		<-time.After(5 * time.Second)
+		if r.Backlogged() || !r.gate.hasQueue() {
 			t.Error("the primary would go on taking a reader's excess")
 		}
 	})

@@ -35,11 +35,12 @@ type sharedMount struct {
 func (r *Reader) newMount(in *instance, dir string, view *volume.View) (_ *sharedMount, err error) {
 	m := &sharedMount{view: view}
 	m.containers.Store(1)
-	if m.Mount, err = capture.New(dir, view, app.ForLayers(in.launcher.Spec, capture.Options{
+	m.Mount, err = capture.New(dir, view, app.ForLayers(in.launcher.Spec, capture.Options{
 		Follow: true, Locks: in.live, Disposable: in.launcher.Spec.Disposable, UnnamedCompanions: true,
 		MaxPrivateBytes: maxPrivateBytes, Reads: r.cfg.Reads, Logger: r.cfg.Logger,
 		Processes: func() ([]int, error) { return m.running.Load().Pids() },
-	})); err != nil {
+	}))
+	if err != nil {
 		view.Close()
 		return nil, err
 	}

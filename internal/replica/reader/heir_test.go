@@ -47,7 +47,8 @@ func TestAQuickAppKeepsItsMountThroughChangesOfPrimary(t *testing.T) {
 		if orderly {
 			g.post("/sql", "PRAGMA wal_checkpoint(TRUNCATE)")
 		}
-		if check(t, g.primary.Kill()); orderly {
+		check(t, g.primary.Kill())
+		if orderly {
 			check(t, os.Remove(filepath.Join(g.mount.Dir(), "app.db-wal")))
 			check(t, os.Remove(filepath.Join(g.mount.Dir(), "app.db-shm")))
 		}

@@ -123,7 +123,8 @@ func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 	in := r.newInstance(now, needed)
 	dir, held := filepath.Join(r.cfg.Dir, strconv.Itoa(r.created)), r.newest.held
 	r.goroutines.Go(func() {
-		if in.mount, err = r.newMount(in, dir, view); err == nil {
+		in.mount, err = r.newMount(in, dir, view)
+		if err == nil {
 			err = r.runOnMount(in, held)
 		}
 		r.ended(in, err)
@@ -152,7 +153,8 @@ func (r *Reader) runOnMount(in *instance, held []locks.Lock) error {
 
 // runApp runs an instance's container until it is stopped or ends.
 func (r *Reader) runApp(in *instance, held []locks.Lock) (err error) {
-	if in.app, err = in.launcher.Create(in.mount.Dir()); err != nil {
+	in.app, err = in.launcher.Create(in.mount.Dir())
+	if err != nil {
 		return err
 	}
 	defer func() {
@@ -181,7 +183,8 @@ func (r *Reader) runApp(in *instance, held []locks.Lock) (err error) {
 	}
 	stopReleasing := r.releaseLocksWithPrimary(in.mount.Mount, held)
 	took, err := r.awaitReady(in)
-	if stopReleasing(); err != nil {
+	stopReleasing()
+	if err != nil {
 		return err
 	}
 	in.startedIn = time.Since(began)

@@ -49,7 +49,8 @@ func (r *Reader) locksAllow(version id.Version, report locks.Report) bool {
 	if view, err := r.cfg.Volume.ViewAt(version); err == nil { // else the volume has failed, which its owner deals with
 		r.lockout.hide(view)
 	}
-	if r.lockout.barred = report.BarsLiveReaders(); r.lockout.since.IsZero() || r.lockout.barred {
+	r.lockout.barred = report.BarsLiveReaders()
+	if r.lockout.since.IsZero() || r.lockout.barred {
 		r.lockout.since = time.Now()
 		r.wakeSupervisor()
 	}

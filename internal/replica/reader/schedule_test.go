@@ -33,7 +33,8 @@ func TestOnlySnapshotsThatTamperBeforeTheyAreOfUseSlowTheNext(t *testing.T) {
 
 func TestAStartThatWasHeldUpDoesNotKeepTheNextWaitingForLonger(t *testing.T) {
 	p, now := newSchedule(), time.Unix(0, 0)
-	if p.started(now, time.Hour); p.restUntil.Sub(now) > maxRest {
+	p.started(now, time.Hour)
+	if p.restUntil.Sub(now) > maxRest {
 		t.Errorf("a stale snapshot stays for %v", p.restUntil.Sub(now))
 	}
 }

@@ -86,7 +86,8 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 	}
 	// Another read may have made a change that this one saw, so every answer is checked.
 	verdict := rd.in.check(rd.in.tamperings())
-	if r.finish(rd, isServerError, err, verdict); err != nil || verdict != nil {
+	r.finish(rd, isServerError, err, verdict)
+	if err != nil || verdict != nil {
 		if answer != nil {
 			answer.Body.Close()
 		}

@@ -33,7 +33,8 @@ func (r *Reader) supervise() {
 		next := earliest(r.demoteIfLockedOut(time.Now()), r.stopIfIdle(time.Now()), r.dropSpareIfUnused(time.Now()),
 			r.advanceIfDue(time.Now()), r.startIfDue(time.Now()))
 		r.mu.Unlock()
-		if timer.Stop(); !next.IsZero() {
+		timer.Stop()
+		if !next.IsZero() {
 			timer.Reset(time.Until(next))
 		}
 	}

@@ -40,12 +40,14 @@ func (c recentCommits) due() id.Index {
 }
 
 func (s *Surveyor) noteBusyTransferee(now time.Time, g *mover.Group) {
-	if g.TransfereeBusy = s.whyBusy(now, *g); g.TransfereeBusy == "" {
+	g.TransfereeBusy = s.whyBusy(now, *g)
+	if g.TransfereeBusy == "" {
 		s.busySince = time.Time{}
 		return
 	}
 	s.busySince = cmp.Or(s.busySince, now)
-	if g.TransfereeBusyFor = now.Sub(s.busySince); g.TransfereeBusyFor < mover.AwaitBusyFor {
+	g.TransfereeBusyFor = now.Sub(s.busySince)
+	if g.TransfereeBusyFor < mover.AwaitBusyFor {
 		s.transfereeSince = now
 	}
 }

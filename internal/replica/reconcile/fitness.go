@@ -58,7 +58,8 @@ func (r *Reconciler) AskMembers() {
 		if why == "" {
 			continue
 		}
-		if unfit[node] = why; before[node] == "" {
+		unfit[node] = why
+		if before[node] == "" {
 			r.cfg.Record("member-unfit",
 				fmt.Sprintf("will replace %s if another node can take its place, because %s", node, why))
 		}

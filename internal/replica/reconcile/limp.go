@@ -86,7 +86,8 @@ func (r *Reconciler) planForNeighbour(ctx context.Context, g mover.Group, reason
 		if n.Site != r.cfg.Site || !n.Full && leftToPlanner || !r.isRefuge(ctx, g, n) {
 			continue
 		}
-		if g.Plan = (mover.Plan{Primary: n.Name, Reason: reason}); !n.Full {
+		g.Plan = (mover.Plan{Primary: n.Name, Reason: reason})
+		if !n.Full {
 			g.Plan.Add = n.Name
 		}
 		if mover.Next(g).Action != mover.Abandon && r.hasRoom(n, r.ask(ctx, n.Name)) {

@@ -58,7 +58,8 @@ func (l *Links) look(now time.Time, reports map[id.Node]status.Report, alive fun
 			if b.since.IsZero() {
 				b.since = now
 			}
-			if b.lasting = now.Sub(b.since) >= mover.ReplaceVoterAfter; b.lasting {
+			b.lasting = now.Sub(b.since) >= mover.ReplaceVoterAfter
+			if b.lasting {
 				b.lastingAt = now
 			}
 			b.worthACopy = now.Sub(b.since) >= mover.ReplaceCopyAfter

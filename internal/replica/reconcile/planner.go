@@ -76,7 +76,8 @@ type planning struct {
 
 // load takes over the memory that the last leader left.
 func (p *planning) load(committed []byte) {
-	if p.proposed = committed; json.Unmarshal(committed, &p.Memory) != nil {
+	p.proposed = committed
+	if json.Unmarshal(committed, &p.Memory) != nil {
 		p.Memory = placement.Memory{}
 	}
 }

@@ -33,7 +33,8 @@ func (r *Reconciler) seekRoom() {
 		*since = time.Time{}
 		return
 	}
-	if *since = cmp.Or(*since, time.Now()); time.Since(*since) < seekRoomAfter || !r.cfg.Awake() {
+	*since = cmp.Or(*since, time.Now())
+	if time.Since(*since) < seekRoomAfter || !r.cfg.Awake() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)

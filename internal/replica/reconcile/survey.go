@@ -249,8 +249,11 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	s.noteBusyTransferee(now, &g)
 	if !g.AwaitsNearVoter() {
 		s.nearVoterAwaited = time.Time{}
-	} else if s.nearVoterAwaited = cmp.Or(s.nearVoterAwaited, now); now.Sub(s.nearVoterAwaited) < nearVoterPatience {
-		s.transfereeSince = now // The time for arranging the voters begins once that one can be among them.
+	} else {
+		s.nearVoterAwaited = cmp.Or(s.nearVoterAwaited, now)
+		if now.Sub(s.nearVoterAwaited) < nearVoterPatience {
+			s.transfereeSince = now // The time for arranging the voters begins once that one can be among them.
+		}
 	}
 	return g
 }
@@ -342,7 +345,8 @@ func (s *Surveyor) holdingTheLogBack(now time.Time, f Facts) (nodes []id.Node) {
 		if s.laggingSince == nil {
 			s.laggingSince = map[id.Node]time.Time{}
 		}
-		if s.laggingSince[m.Node] = since; long {
+		s.laggingSince[m.Node] = since
+		if long {
 			nodes = append(nodes, m.Node)
 		}
 	}
@@ -367,7 +371,8 @@ func (s *Surveyor) describeTransferee(now time.Time, g *mover.Group, warm func(i
 	g.TransfereeWaited = now.Sub(s.transfereeSince)
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
-		if n.TransfereeRTT = r.RTTs[n.Name]; n.TransfereeRTT == 0 && n.Name != transferee.Name {
+		n.TransfereeRTT = r.RTTs[n.Name]
+		if n.TransfereeRTT == 0 && n.Name != transferee.Name {
 			n.TransfereeRTT = transferee.RTT + n.RTT // the most that it is likely to be
 		}
 	}

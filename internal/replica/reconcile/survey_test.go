@@ -99,7 +99,8 @@ func TestAnOperatorsRequestForgivesAMembersCrashes(t *testing.T) {
 		f.Members[0].ID++
 	}
 	s.Forget()
-	if f.Members[0].ID++; s.Survey(now, f).Nodes[0].Unfit != "" {
+	f.Members[0].ID++
+	if s.Survey(now, f).Nodes[0].Unfit != "" {
 		t.Error("it is still unfit")
 	}
 }

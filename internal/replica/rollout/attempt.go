@@ -154,7 +154,8 @@ func (r *Rollout) checkRoom(pending release.Release, view *volume.View, mount ca
 // It reports whether it has started a slow app there.
 func (r *Rollout) warmUp(pending release.Release, change layout.Change) (early bool) {
 	need, patience := standby.Need{Quiet: !r.cfg.Busy()}, standby.Patience
-	if need.Early = pending.Attempts == 0 && r.cfg.Leader.StartsEarly(pending.Spec, !need.Quiet); need.Early {
+	need.Early = pending.Attempts == 0 && r.cfg.Leader.StartsEarly(pending.Spec, !need.Quiet)
+	if need.Early {
 		patience += pending.Spec.Limits.StartTimeout
 	}
 	if need.Quiet && !need.Early || change.Rearranges() {

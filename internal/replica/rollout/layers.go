@@ -21,7 +21,8 @@ func (r *Rollout) changeFor(pending release.Release) (change layout.Change, err 
 	if pending.Layers.Fresh {
 		change.SetAsideAs = fmt.Sprint("-r", pending.Number)
 	}
-	if change.Image, err = r.cfg.Sandbox.Image(r.ctx, pending.ImageDigest); err != nil || !current.Spec.Layered {
+	change.Image, err = r.cfg.Sandbox.Image(r.ctx, pending.ImageDigest)
+	if err != nil || !current.Spec.Layered {
 		return change, err
 	}
 	change.OldImage, err = r.cfg.Sandbox.Image(r.ctx, current.ImageDigest)
@@ -63,7 +64,8 @@ func (c layerCheck) vetSparing(view *volume.View, spare func(layers.File, layers
 // checkLayers makes the search while the current release serves. It must be repeated once that has stopped.
 func (r *Rollout) checkLayers(pending release.Release, change layout.Change) (layerCheck, error) {
 	check := layerCheck{change: change, remade: map[layers.File]layers.Content{}}
-	if check.waived = pending.IsForced() || change.OldImage == nil; check.waived {
+	check.waived = pending.IsForced() || change.OldImage == nil
+	if check.waived {
 		return check, nil
 	}
 	view := r.cfg.Store.Volume.View()

@@ -145,7 +145,8 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 	}
 	view := r.cfg.Store.Volume.View()
 	err = errors.Join(r.checkQuota(next, view), r.cfg.CheckInstances(next))
-	if view.Close(); err != nil {
+	view.Close()
+	if err != nil {
 		return next, release.Refusal(err.Error())
 	}
 
@@ -291,7 +292,8 @@ func (r *Rollout) stage(next release.Release, from id.Node) error {
 		if m := group.Members[i]; m.HasCopy && reply.Err == nil {
 			copies++
 		} else if m.HasCopy && m.Up && box.Peers.Alive(m.Node) {
-			if unable++; strings.Contains(reply.Err.Error(), image.ErrNoRoom.Error()) {
+			unable++
+			if strings.Contains(reply.Err.Error(), image.ErrNoRoom.Error()) {
 				full = append(full, m.Node)
 			}
 		}

@@ -172,7 +172,8 @@ func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) 
 	l = s.BareLauncher(r, kind)
 	l.ChecksProtocol = kind == Rehearsal || kind == Primary && s.Creating()
 	l.Untried = kind != Reader && (r.State == release.Pending || s.Creating())
-	if l.Secrets, err = s.Vault.Open(s.Service.Name, r.Secrets); err == nil {
+	l.Secrets, err = s.Vault.Open(s.Service.Name, r.Secrets)
+	if err == nil {
 		delete(l.Secrets, spec.ArchiveKeyIDSecret)
 		delete(l.Secrets, spec.ArchiveKeySecret)
 		if r.Spec.HasInstances() {

@@ -89,7 +89,8 @@ func (r *Runner) Tick(ctx context.Context, epoch string, history release.History
 	now := r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.observe(epoch, history, now); !leads {
+	r.observe(epoch, history, now)
+	if !leads {
 		return
 	}
 	if r.recorded != epoch && r.Member.Awake() {
@@ -156,7 +157,8 @@ func (r *Runner) attend(ctx context.Context, p *plan, i int) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if delete(r.attended, job.Name); err == nil {
+	delete(r.attended, job.Name)
+	if err == nil {
 		p.settled[i] = jobs.Span{From: latest, To: job.Times.After(latest)}
 	}
 }

@@ -188,7 +188,8 @@ func TestRunsOfOneJobNeverOverlap(t *testing.T) {
 		s.live(210 * time.Minute)
 		s.expect("01:00")
 		running, former := s.status().Last.State, s.runner
-		if s.failOver(); running != jobs.Running || s.status().Last.State != jobs.Interrupted {
+		s.failOver()
+		if running != jobs.Running || s.status().Last.State != jobs.Interrupted {
 			s.t.Errorf("its own primary calls the run %s, and another %s", running, s.status().Last.State)
 		}
 		s.runner = former
@@ -247,7 +248,8 @@ func TestARestartOfAllMembersOnSoundDisksRepeatsNoTimeUnderAnyClock(t *testing.T
 func TestAnAppThatCannotStartIsWokenOnceForEachTime(t *testing.T) {
 	hourly(t, func(s *service) {
 		s.appErr = primary.ErrNotStarted
-		if s.live(90 * time.Minute); s.status().Last.State != jobs.NotStarted || s.wakes != 1 {
+		s.live(90 * time.Minute)
+		if s.status().Last.State != jobs.NotStarted || s.wakes != 1 {
 			s.t.Errorf("it was woken %d times, and the run is %+v", s.wakes, s.status().Last)
 		}
 	})
@@ -299,13 +301,15 @@ func TestServicesThatNameOneMinuteWakeInTurnsAndTenantsShareThem(t *testing.T) {
 		}
 		var order []id.Tenant
 		for range all {
-			if synctest.Wait(); len(began) > 2 {
+			synctest.Wait()
+			if len(began) > 2 {
 				t.Errorf("%d are running at once", len(began))
 			}
 			order = append(order, <-began)
 			finish <- struct{}{}
 		}
-		if synctest.Wait(); slices.Index(order, "small") > 3 {
+		synctest.Wait()
+		if slices.Index(order, "small") > 3 {
 			t.Errorf("the small tenant waited for the large one: %v", order)
 		}
 	})

@@ -39,7 +39,8 @@ func (t *Turns) take(ctx context.Context, tenant id.Tenant) (leave func()) {
 func (t *Turns) count(tenant id.Tenant, change int64) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.waiting[tenant] += change; t.waiting[tenant] == 0 {
+	t.waiting[tenant] += change
+	if t.waiting[tenant] == 0 {
 		delete(t.waiting, tenant)
 	}
 	return t.waiting[tenant]

@@ -66,7 +66,8 @@ func (k *Keeper) createContainer(m *mount, launcher app.Launcher) {
 			return nil
 		}
 		old := m.waiting
-		if m.waiting = (waitingApp{}); old.App != nil && old.release != launcher.Release {
+		m.waiting = (waitingApp{})
+		if old.App != nil && old.release != launcher.Release {
 			m.earlyExits = 0
 		} else if old.early != nil {
 			m.earlyExits++
@@ -143,7 +144,8 @@ type Promoted struct {
 // Start is [app.Launcher.Start] on the mount, and uses the container that was waiting if it can.
 func (p *Promoted) Start(launcher app.Launcher) (*app.App, error) {
 	waiting := p.waiting
-	if p.waiting = (waitingApp{}); waiting.suits(launcher) && waiting.run() == nil {
+	p.waiting = (waitingApp{})
+	if waiting.suits(launcher) && waiting.run() == nil {
 		return waiting.App, nil
 	}
 	if err := waiting.close(); err != nil {

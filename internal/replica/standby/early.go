@@ -47,7 +47,8 @@ func startEarly(s *capture.Standby, created *app.App, declared spec.Spec) *early
 	go func() {
 		defer close(still)
 		e.err = e.run(ctx, declared)
-		if close(e.settled); e.err == nil {
+		close(e.settled)
+		if e.err == nil {
 			e.err = e.keepStill(ctx)
 		}
 	}()
@@ -95,7 +96,8 @@ func (e *earlyRun) keepStill(ctx context.Context) error {
 func (e *earlyRun) goOn() error {
 	e.stop()
 	e.visit.End() // first, since even running its command may wait for the state
-	if <-e.unwatched; e.err != nil {
+	<-e.unwatched
+	if e.err != nil {
 		return e.err
 	}
 	e.app.HeadStart = time.Duration(e.headStart.Load())

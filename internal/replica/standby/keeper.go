@@ -178,7 +178,8 @@ func (k *Keeper) carryOut(ctx context.Context, asked *order) error {
 		return err
 	}
 	if launcher != nil {
-		if k.createContainer(m, *launcher); need.Early && CanStartEarly(launcher.Spec) {
+		k.createContainer(m, *launcher)
+		if need.Early && CanStartEarly(launcher.Spec) {
 			k.runEarly(ctx, m, *launcher)
 		}
 	}

@@ -40,7 +40,8 @@ func (l Leftovers) Mark(head *volume.View, areLeftovers bool) error {
 	if l.isOpen() == areLeftovers {
 		return nil
 	}
-	if l.IsMark = true; len(l.Marks) >= maxMarks {
+	l.IsMark = true
+	if len(l.Marks) >= maxMarks {
 		l.Marks = l.Marks[2:]
 	}
 	return systemfile.Leftovers.Store(head, l)

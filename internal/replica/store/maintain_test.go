@@ -34,7 +34,8 @@ func TestACheckpointFollowsALongLogAtOnceAndAShortOneInTime(t *testing.T) {
 			synctest.Wait()
 			data, began := entry.Entry{Kind: entry.Barrier, Payload: make([]byte, c.logBytes)}.Encode(), time.Now()
 			testkit.Must(s.Apply(driver.Entry{Data: data}))
-			if <-checkpointed; time.Since(began) != c.wait {
+			<-checkpointed
+			if time.Since(began) != c.wait {
 				t.Errorf("the checkpoint of %d bytes of log came after %v", c.logBytes, time.Since(began))
 			}
 		}

@@ -214,7 +214,8 @@ func (s *Store) publish() error {
 		return err
 	}
 	version, moment := s.follower.Version(), s.follower.Moment()
-	if s.noteUnanswered(moment.Locks); moment.Quiet {
+	s.noteUnanswered(moment.Locks)
+	if moment.Quiet {
 		s.giveQuietViews()
 	}
 	s.version.Store(uint64(version))

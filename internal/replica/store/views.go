@@ -81,7 +81,8 @@ func (s *Store) awaitQuiet(ctx context.Context, pause func(context.Context) erro
 	// The next entry may follow a quiet one at once, so the view is taken as that is applied.
 	found := make(chan quietView, 1)
 	s.mu.Lock()
-	if s.quietWanted = append(s.quietWanted, found); s.follower.Moment().Quiet {
+	s.quietWanted = append(s.quietWanted, found)
+	if s.follower.Moment().Quiet {
 		s.giveQuietViews()
 	}
 	s.mu.Unlock()

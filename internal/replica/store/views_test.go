@@ -36,7 +36,8 @@ func TestASnapshotWaitsForAWriteThatOutlastsThePause(t *testing.T) {
 				s.committed.Broadcast()
 			}).Stop()
 			view, quiet := s.QuietView(t.Context(), func(context.Context) error { return errors.New("it is still running") })
-			if view.Close(); quiet != (took < time.Minute) {
+			view.Close()
+			if quiet != (took < time.Minute) {
 				t.Errorf("with a write of %v, quiet is %v", took, quiet)
 			}
 		})
@@ -58,7 +59,8 @@ func TestASnapshotPausesAgainOnceALongWriteHasHadItsTime(t *testing.T) {
 			s.giveQuietViews()
 			return nil
 		})
-		if view.Close(); !quiet {
+		view.Close()
+		if !quiet {
 			t.Error("a write of ten seconds, amid short ones, left no quiet version")
 		}
 	})

@@ -49,7 +49,8 @@ func Apply(follower *follow.Follower, own operator.Remains, logs []operator.Rema
 		// The fault may be that log's, so the others have their turn.
 		short = err
 		follower.Reset()
-		if own.Copy, err = group.ParseMark(follower.Mark()); err != nil {
+		own.Copy, err = group.ParseMark(follower.Mark())
+		if err != nil {
 			return err
 		}
 		for i := range logs {

@@ -60,7 +60,8 @@ func TestNoDamageToALogThatWasSetAsideGoesUnsaid(t *testing.T) {
 	for i := range sound {
 		damaged := bytes.Clone(sound)
 		damaged[i] ^= 1
-		if testkit.Check(t, os.WriteFile(path, damaged, 0o600)); len(complaints()) == 0 {
+		testkit.Check(t, os.WriteFile(path, damaged, 0o600))
+		if len(complaints()) == 0 {
 			t.Errorf("it says nothing of a flipped bit in byte %d of %d", i, len(sound))
 		}
 	}

@@ -60,7 +60,8 @@ func (s *Set) Remove(inode volume.Inode, block int64) {
 		return
 	}
 	file, word := s.files[inode], block/wordBlocks
-	if file[word] &^= 1 << (block % wordBlocks); file[word] == 0 {
+	file[word] &^= 1 << (block % wordBlocks)
+	if file[word] == 0 {
 		delete(file, word)
 	}
 	if len(file) == 0 {

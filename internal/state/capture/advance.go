@@ -115,7 +115,8 @@ func (m *Mount) fence(to *volume.View, primary locks.Report) error {
 	if err := m.fs.err(); err != nil {
 		return err
 	}
-	if m.updateTracked(); m.flusherBehind {
+	m.updateTracked()
+	if m.flusherBehind {
 		m.flusherBehind = false
 		if _, _, err := m.link.Track(m.tracked); err != nil { // now, since the move may take some of them away
 			m.fs.fail(err)
@@ -253,7 +254,8 @@ func eachHeldLink(pid int, visit func(link string)) error {
 	var listed string // a thread whose descriptors have been visited
 	for _, thread := range threads {
 		dir := fmt.Sprintf("/proc/%d/task/%s/", pid, thread.Name())
-		if visit(dir + "cwd"); shareDescriptors(listed, thread.Name()) {
+		visit(dir + "cwd")
+		if shareDescriptors(listed, thread.Name()) {
 			continue
 		}
 		descriptors, err := listProc(dir + "fd")
@@ -320,10 +322,12 @@ func (m *Mount) refreshKernel(changes []volume.Change, flushed func() error) err
 		sizeKnown := c.After.Size == c.Before.Size || !c.After.IsRegular()
 		for _, r := range c.Blocks {
 			s := span{inode: c.Inode, offset: r.First * volume.BlockSize}
-			if s.length = min(r.Count*volume.BlockSize, c.After.Size-s.offset); s.length <= 0 {
+			s.length = min(r.Count*volume.BlockSize, c.After.Size-s.offset)
+			if s.length <= 0 {
 				continue
 			}
-			if s.drop = s.length > budget; !s.drop {
+			s.drop = s.length > budget
+			if !s.drop {
 				budget -= s.length
 				// Storing the last bytes of a file that has grown tells the kernel its size.
 				sizeKnown = sizeKnown || c.After.Size > c.Before.Size && s.offset+s.length == c.After.Size

@@ -116,7 +116,8 @@ func (l *writeLog) raiseDoubts() {
 func (l *writeLog) hasBytes(inode volume.Inode, data []byte, offset int64) bool {
 	has := l.judge(inode, func(f *loggedFile, d *dispute) bool {
 		if f.logged {
-			if l.readUntil(func() bool { return f.running == 0 }, callSpin); !f.logged {
+			l.readUntil(func() bool { return f.running == 0 }, callSpin)
+			if !f.logged {
 				return false
 			}
 		}
@@ -167,7 +168,8 @@ func (l *writeLog) judge(inode volume.Inode, has func(*loggedFile, *dispute) boo
 			return
 		}
 		l.catchUp()
-		if l.leaveIfMapped(f); f.dispute != nil {
+		l.leaveIfMapped(f)
+		if f.dispute != nil {
 			has(f, f.dispute)
 		} else if d := new(dispute); f.logged {
 			if needless = has(f, d); !needless && f.logged {

@@ -36,7 +36,8 @@ func TestTheWritebackOfACallThatTheLogLacksIsKept(t *testing.T) {
 		})
 		p.must(call{Op: "writeback"})
 	}()
-	if p.commitAndCompare(); p.Stats().LogDifferences > 0 {
+	p.commitAndCompare()
+	if p.Stats().LogDifferences > 0 {
 		t.Error("the log was blamed for a call that it had said it lacked")
 	}
 }

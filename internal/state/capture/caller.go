@@ -31,7 +31,8 @@ func (fs *fileSystem) writtenBy(in *fuse.GetAttrIn, call int, args [6]uint64) (c
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		return vectorBytes(in.Pid, args[1], args[2]), true
 	case unix.SYS_SPLICE, unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE: // which read one file and write another
-		if fs.nodes.withHandle(in.Fh(), func(h *handle) { writes = h.writable }); writes {
+		fs.nodes.withHandle(in.Fh(), func(h *handle) { writes = h.writable })
+		if writes {
 			return unknownBytes, true
 		}
 	}

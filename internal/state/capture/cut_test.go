@@ -135,7 +135,8 @@ func TestOneFlushIsNotAtomic(t *testing.T) {
 	}
 	cuts, torn := 0, 0
 	eventually(t, "single flushes have left impossible states", func() bool {
-		if cuts++; !flushAndLook() {
+		cuts++
+		if !flushAndLook() {
 			torn++
 		}
 		return torn == 100
@@ -170,7 +171,8 @@ func TestActivity(t *testing.T) {
 	for _, c := range []call{{Op: "write", Text: "cached"}, {Op: "store", Text: "mapped"}, {Op: "mkdir", Path: "d"}} {
 		p.commit()
 		before := p.Stats()
-		if p.commit(); p.Stats().Passes != before.Passes+1 || len(p.Activity()) > 0 {
+		p.commit()
+		if p.Stats().Passes != before.Passes+1 || len(p.Activity()) > 0 {
 			t.Fatalf("an idle mount needs more than one pass, or reports activity: %+v", p.Stats())
 		}
 		p.must(c)

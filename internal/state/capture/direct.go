@@ -36,8 +36,11 @@ func (fs *fileSystem) admitDirect(in *fuse.WriteIn) fuse.Status {
 		rest.end = last.end
 	} else if mayGoOn(in) && !fs.server.IsApart(in.Unique) { // see caller.go
 		return fusedev.Again
-	} else if rest.end = start + directBytes(in); !fs.hasRoomFor(inode, start, rest.end) {
-		return fuse.Status(syscall.ENOSPC)
+	} else {
+		rest.end = start + directBytes(in)
+		if !fs.hasRoomFor(inode, start, rest.end) {
+			return fuse.Status(syscall.ENOSPC)
+		}
 	}
 	fs.nodes.withNode(inode, func(n *node) { n.direct = rest })
 	return fuse.OK

@@ -32,7 +32,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	fs.noteLookup(volume.Inode(in.NodeId), attr.Inode)
 	status := fs.answerLookup(in, attr, name, out)
 	if status.Ok() {
-		if fs.lookups.Add(1); attr.IsRegular() {
+		fs.lookups.Add(1)
+		if attr.IsRegular() {
 			fs.files.Add(1)
 			fs.noteFound(attr.Inode)
 		}
@@ -227,7 +228,8 @@ func (fs *fileSystem) displace(thread uint32, dir volume.Inode, name string, op 
 	if err := op(); err != nil {
 		return err
 	}
-	if fs.outdateAttrs(dir); !attr.IsRegular() { // the kernel keeps a regular file's ctime itself
+	fs.outdateAttrs(dir)
+	if !attr.IsRegular() { // the kernel keeps a regular file's ctime itself
 		fs.outdateAttrs(attr.Inode)
 	}
 	fs.awaitTimes(attr.Inode, thread)

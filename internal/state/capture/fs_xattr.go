@@ -103,7 +103,8 @@ func (fs *fileSystem) editXattrs(in *fuse.InHeader, name string, edit func(map[s
 // Before a write or a fallocate, that is a request which sets nothing.
 func (fs *fileSystem) clearSetID(in *fuse.SetAttrIn) {
 	asked := in.Valid&fuse.FATTR_KILL_SUIDGID != 0 || in.Valid&^fuse.FATTR_FH == 0
-	if in.Valid &^= fuse.FATTR_KILL_SUIDGID; !asked {
+	in.Valid &^= fuse.FATTR_KILL_SUIDGID
+	if !asked {
 		return
 	}
 	attr, _ := fs.view.GetAttr(volume.Inode(in.NodeId)) // The change itself reports a failure.

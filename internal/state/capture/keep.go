@@ -143,7 +143,8 @@ func (k *keeper) use(inode volume.Inode) {
 
 func (k *keeper) endUse(inode volume.Inode) {
 	f := k.files[inode]
-	if f.uses--; f.uses == 0 {
+	f.uses--
+	if f.uses == 0 {
 		k.idle[inode] = true
 		k.due.raise()
 	}

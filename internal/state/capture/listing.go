@@ -76,10 +76,12 @@ func (fs *fileSystem) readStep(in *fuse.ReadIn, h *handle) fuse.Status {
 	if err != nil {
 		return fs.status(err)
 	}
-	if h.cursor.ended = len(more) < step; !h.cursor.ended {
+	h.cursor.ended = len(more) < step
+	if !h.cursor.ended {
 		h.cursor.after = more[step-1].Name
 	}
-	if h.entries = append(h.entries, fs.withoutLayers(h.inode, more)...); !fs.nodes.keepListing(in.Fh, h.entries) {
+	h.entries = append(h.entries, fs.withoutLayers(h.inode, more)...)
+	if !fs.nodes.keepListing(in.Fh, h.entries) {
 		return errTooManyOpen
 	}
 	fs.nodes.withHandle(in.Fh, func(open *handle) { open.cursor = h.cursor })

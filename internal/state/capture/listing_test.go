@@ -51,7 +51,8 @@ func TestAListingMissesNothingWhileEntriesGo(t *testing.T) {
 					t.Fatalf("the handle holds %d entries", fs.nodes.listed-others)
 				}
 			}
-			if fs.nodes.release(in.Fh); !slices.Equal(got, want) || fs.nodes.listed != others {
+			fs.nodes.release(in.Fh)
+			if !slices.Equal(got, want) || fs.nodes.listed != others {
 				t.Errorf("%d names of %d were listed, and %d are still counted", len(got), len(want), fs.nodes.listed-others)
 			}
 		})

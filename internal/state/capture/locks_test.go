@@ -346,7 +346,8 @@ func TestAPrimaryCountsTruncationsAndChangesOfAttributes(t *testing.T) {
 			p.commit()
 			before := p.Changes()
 			c.Path = "f"
-			if p.must(c); testkit.Must(p.ChangesSoFar()) == before {
+			p.must(c)
+			if testkit.Must(p.ChangesSoFar()) == before {
 				t.Errorf("%s was not counted, where following locks is %v", c.Op, followsLocks)
 			}
 		}

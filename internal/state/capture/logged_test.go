@@ -79,7 +79,8 @@ func (p *primary) isLogged(name string) bool {
 func (p *primary) becomeLogged() {
 	p.t.Helper()
 	p.must(call{Op: "write", Text: "plain"})
-	if p.commit(); !p.isLogged("f") {
+	p.commit()
+	if !p.isLogged("f") {
 		p.t.Fatalf("a file with a plain write is not logged: %+v", p.Stats())
 	}
 }
@@ -125,7 +126,8 @@ func TestWhatCannotBeLoggedGoesByPassesAndComesBack(t *testing.T) {
 			for _, c := range calls {
 				p.try(c)
 			}
-			if p.commitAndCompare(); p.Stats().Fallbacks == 0 {
+			p.commitAndCompare()
+			if p.Stats().Fallbacks == 0 {
 				t.Error("the file stayed logged")
 			}
 			p.must(create(0, "f"))
@@ -147,7 +149,8 @@ func TestAFileStaysLoggedWhicheverCallWritesToIt(t *testing.T) {
 	} {
 		before := p.Stats()
 		p.must(c)
-		if p.commitAndCompare(); p.Stats().Fallbacks > before.Fallbacks || p.Stats().LoggedCalls == before.LoggedCalls {
+		p.commitAndCompare()
+		if p.Stats().Fallbacks > before.Fallbacks || p.Stats().LoggedCalls == before.LoggedCalls {
 			t.Fatalf("%s was not logged: %+v", c.Op, p.Stats())
 		}
 	}
@@ -174,7 +177,8 @@ func TestALogThatOverflowsLosesNoWrite(t *testing.T) {
 	p.must(call{Op: "write", Text: "again and again", Repeat: 150_000})
 	p.must(call{Op: "write", Offset: 100, Text: "not in the log"}, call{Op: "mmap"})
 	p.fs.log.mu.Unlock()
-	if p.commitAndCompare(); p.isLogged("f") {
+	p.commitAndCompare()
+	if p.isLogged("f") {
 		t.Error("a log that lacks a call is still in use")
 	}
 	p.fs.log.with(func() { p.fs.log.restsUntil = time.Time{} })
@@ -192,7 +196,8 @@ func TestAMountHasALogOnlyWhileItIsBusy(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{}), opts)
 	p.must(create(0, "f"), call{Op: "write", Text: "early"})
 	for _, lastCuts := range []uint64{0, busyCuts} {
-		if p.commitAndCompare(); p.fs.log.on.Load() {
+		p.commitAndCompare()
+		if p.fs.log.on.Load() {
 			t.Fatal("an idle mount has a log")
 		}
 		eventually(t, "the file is logged", func() bool {
@@ -201,17 +206,20 @@ func TestAMountHasALogOnlyWhileItIsBusy(t *testing.T) {
 			return p.isLogged("f")
 		})
 		p.must(call{Op: "write", Text: "logged"})
-		if p.commit(); p.closeUnusedLog(0, 0) {
+		p.commit()
+		if p.closeUnusedLog(0, 0) {
 			t.Fatal("the log was closed before the kernel had confirmed it")
 		}
 		p.fs.log.audit(0)
-		if p.commit(); p.closeUnusedLog(busyCuts, busyCuts) || !p.closeUnusedLog(lastCuts, 0) {
+		p.commit()
+		if p.closeUnusedLog(busyCuts, busyCuts) || !p.closeUnusedLog(lastCuts, 0) {
 			t.Fatal("a log was closed while in use, or kept while unused")
 		}
 		p.must(call{Op: "write", Text: "after the log"})
 	}
 	for range 10 * busyCuts {
-		if p.commit(); p.fs.log.kept.Load() {
+		p.commit()
+		if p.fs.log.kept.Load() {
 			t.Fatal("a log that was of no use was opened again at once")
 		}
 	}
@@ -238,7 +246,8 @@ func TestCutsWriteBackALoggedFileALittleAtATime(t *testing.T) {
 		}
 		p.commit()
 	}
-	if p.commitAndCompare(); p.Stats().Fallbacks > 0 {
+	p.commitAndCompare()
+	if p.Stats().Fallbacks > 0 {
 		t.Errorf("the file went back to passes: %+v", p.Stats())
 	}
 }
@@ -273,7 +282,8 @@ func TestAWriteThatOnlyTheLogHasIsUndoneByTheAudit(t *testing.T) {
 			p.fs.log.with(func() { p.fs.log.addToRun(e); p.fs.log.applyRun() })
 			p.commit()
 			end(p)
-			if p.commit(); len(p.Activity()) == 0 {
+			p.commit()
+			if len(p.Activity()) == 0 {
 				t.Error("no further cut is asked for")
 			}
 			p.commitAndCompare()
@@ -314,7 +324,8 @@ func TestAWriteThatTheLogMissedIsFound(t *testing.T) {
 		miss(p)
 		p.must(call{Op: "writeback"})
 		check(t, p.fs.awaitWriteback()) // for which that call does not wait before Linux 6.16
-		if p.commitAndCompare(); p.fs.log.differences.Swap(0) != 1 || p.fs.log.on.Load() {
+		p.commitAndCompare()
+		if p.fs.log.differences.Swap(0) != 1 || p.fs.log.on.Load() {
 			t.Error("the difference was not reported, or the log is still in use")
 		}
 	})
@@ -340,7 +351,8 @@ func TestAnOldWritebackIsNoDifference(t *testing.T) {
 	p.fs.Write(nil, &fuse.WriteIn{InHeader: header, WriteFlags: fuse.WRITE_CACHE}, []byte("plain"))
 	p.fs.SetAttr(nil, &times, new(fuse.AttrOut))
 	p.flushMu.Unlock()
-	if p.commitAndCompare(); p.Stats().LogDifferences > 0 {
+	p.commitAndCompare()
+	if p.Stats().LogDifferences > 0 {
 		t.Error("the log was blamed")
 	}
 }
@@ -429,7 +441,8 @@ func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
 			return sealAndCommit(p.volume, p.head)
 		}))
 	}
-	if t.Logf("%+v", p.Stats()); p.Stats().LoggedCalls == 0 {
+	t.Logf("%+v", p.Stats())
+	if p.Stats().LoggedCalls == 0 {
 		t.Error("no call was logged")
 	}
 }

@@ -39,7 +39,8 @@ func (m *Mount) prepareLog() {
 	if m.fs.opts.WriteLog == nil {
 		return
 	}
-	if m.busy.cuts++; now.Sub(m.busy.since) > busyTime {
+	m.busy.cuts++
+	if now.Sub(m.busy.since) > busyTime {
 		m.busy = busyness{since: now}
 	}
 	if m.busy.cuts == busyCuts && l.kept.CompareAndSwap(false, true) {
@@ -120,7 +121,8 @@ func (l *writeLog) distrust(why error) {
 	for _, f := range l.files {
 		f.dispute = nil // The missing call may be what differed.
 	}
-	if l.rest = min(max(2*l.rest, minLogRest), maxLogRest); time.Since(l.restsUntil) > maxLogRest {
+	l.rest = min(max(2*l.rest, minLogRest), maxLogRest)
+	if time.Since(l.restsUntil) > maxLogRest {
 		l.rest = minLogRest
 	}
 	l.trusted, l.restsUntil = false, time.Now().Add(l.rest)

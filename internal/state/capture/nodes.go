@@ -147,7 +147,8 @@ func (t *nodeTable) forget(inode volume.Inode, lookups uint64) *node {
 	if n == nil || inode == volume.RootInode {
 		return nil
 	}
-	if n.lookups -= min(lookups, n.lookups); n.lookups > 0 {
+	n.lookups -= min(lookups, n.lookups)
+	if n.lookups > 0 {
 		return nil
 	}
 	delete(t.nodes, inode)
@@ -247,7 +248,8 @@ func (t *nodeTable) leadsToOpenFile(inodes map[volume.Inode]bool, held []volume.
 	}
 	for _, inode := range held {
 		for at := inode; t.nodes[at] != nil && !passed[at]; at = t.nodes[at].dir {
-			if passed[at] = true; inodes[at] {
+			passed[at] = true
+			if inodes[at] {
 				return t.nodes[at].name, true
 			}
 		}
@@ -304,7 +306,8 @@ func (t *nodeTable) orphan(inode volume.Inode) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.update(inode, func(n *node) {
-		if n.orphan = true; n.pinned {
+		n.orphan = true
+		if n.pinned {
 			t.pinOrphaned.raise()
 		}
 	})

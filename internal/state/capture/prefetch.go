@@ -63,7 +63,8 @@ func (fs *fileSystem) noteGetAttr(file volume.Inode) {
 
 func (fs *fileSystem) noteMiss(dir volume.Inode) {
 	fs.nodes.withNode(dir, func(n *node) {
-		if n.cursor.misses++; n.cursor.misses%missesPerBatch == 0 {
+		n.cursor.misses++
+		if n.cursor.misses%missesPerBatch == 0 {
 			select {
 			case fs.prefetch.due <- dir:
 			default: // later misses will ask again
@@ -207,7 +208,8 @@ func (fs *fileSystem) prefetchSmallFile(inode volume.Inode) {
 		return
 	}
 	stored := fs.storeSmallFile(inode) > 0
-	if p.diskBound.Store(time.Since(began) > slowOpen); stored {
+	p.diskBound.Store(time.Since(began) > slowOpen)
+	if stored {
 		if p.smallOpens.Add(1) == manySmallFiles && !fs.opts.Follow {
 			p.treeDue.raise()
 		}

@@ -30,7 +30,8 @@ func requestsDuring(m *Mount, do func()) map[string]uint64 {
 	do()
 	after := m.server.Requests()
 	for op := range after {
-		if after[op] -= before[op]; after[op] == 0 {
+		after[op] -= before[op]
+		if after[op] == 0 {
 			delete(after, op)
 		}
 	}
@@ -87,7 +88,8 @@ func TestAllSmallFilesArePrefetchedOnceManyHaveBeenOpened(t *testing.T) {
 	want := map[string]string{}
 	for _, i := range r.Perm(files - 1)[:500] {
 		name := fmt.Sprint("f", i)
-		if want[name] = "file"; i%2 == 0 {
+		want[name] = "file"
+		if i%2 == 0 {
 			p.must(call{Op: "truncate", Path: name, Len: 4})
 		} else {
 			want[name] = fmt.Sprint("mine ", i)

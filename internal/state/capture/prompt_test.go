@@ -14,7 +14,8 @@ import (
 func TestAPromptCutLeavesOutOnlyWhatIsDisposableNow(t *testing.T) {
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"shm"}})
 	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
-	if p.commit(); !p.CanCutPromptly() {
+	p.commit()
+	if !p.CanCutPromptly() {
 		t.Fatal("a disposable file stands in the way of prompt cuts")
 	}
 	expect := func(name, want string) {
@@ -32,7 +33,8 @@ func TestAPromptCutLeavesOutOnlyWhatIsDisposableNow(t *testing.T) {
 	p.must(call{Op: "rename", Path: "shm", To: "data"})
 	expect("data", "new")
 	p.must(call{Op: "store", Slot: 1, Text: "now"})
-	if expect("data", "now"); p.CanCutPromptly() {
+	expect("data", "now")
+	if p.CanCutPromptly() {
 		t.Error("prompt cuts are offered though a file with data is mapped")
 	}
 }
@@ -66,7 +68,8 @@ func TestASmallDisposableFileIsCopiedInOnePassAndALargeOneIsFlushed(t *testing.T
 		p.must(call{Op: "store", Slot: 1, Text: fmt.Sprint(size % 1000)})
 		p.must(call{Op: "write", Slot: 1, Offset: size - 1, Text: "!"})
 		small := size <= flusher.MaxCopyBytes
-		if p.commitAndCompare(); small && p.Stats().Passes-before != 1 {
+		p.commitAndCompare()
+		if small && p.Stats().Passes-before != 1 {
 			t.Errorf("with %d bytes the cut took %d passes", size, p.Stats().Passes-before)
 		}
 		// Passes would not show this, since the kernel may write the file back before the cut asks.
@@ -83,7 +86,8 @@ func TestPromptCutsBecomeRareOnlyIfMostOfThemHaveToFlush(t *testing.T) {
 		for range cuts {
 			files, prompt := sparing{logged: 1}, p.offered.Load()
 			if prompt {
-				if n++; n%flushesOneIn == 0 {
+				n++
+				if n%flushesOneIn == 0 {
 					files.unlogged = 1
 				}
 			}

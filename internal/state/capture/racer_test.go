@@ -45,7 +45,8 @@ func runRacer() error {
 		}
 		_, err := unix.Write(fd, page)
 		stop.Store(true)
-		if other.Wait(); err != nil {
+		other.Wait()
+		if err != nil {
 			return err
 		}
 	}

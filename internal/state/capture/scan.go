@@ -21,7 +21,8 @@ func (s *scan) extend(offset, length int64) (behind scan, due bool) {
 	if offset < s.end-maxScanGapBytes || offset > s.end+maxScanGapBytes {
 		*s = scan{offset, offset}
 	}
-	if s.end = max(s.end, offset+length); s.end-s.start < dropStepBytes {
+	s.end = max(s.end, offset+length)
+	if s.end-s.start < dropStepBytes {
 		return scan{}, false
 	}
 	behind, s.start = *s, s.end-maxFolioBytes

@@ -40,7 +40,8 @@ func TestAnAppWithoutRoomIsToldAndLosesNothing(t *testing.T) {
 				t.Fatalf("%d bytes were accepted, and %d saved: %v", grow.Offset, len(saved), err)
 			}
 
-			if p.MakeRoom(); quotaBytes > 0 { // as for a DELETE, which many apps note in a journal first
+			p.MakeRoom()
+			if quotaBytes > 0 { // as for a DELETE, which many apps note in a journal first
 				p.must(create(2, "journal"), call{Op: "write", Slot: 2, Len: pieceBytes, Seed: 1})
 			}
 			p.must(call{Op: "ftruncate"}, call{Op: "write", Len: pieceBytes}, create(1, "new"))
@@ -135,7 +136,8 @@ func TestAStartCanMakeAgainTheFileThatTheAppDeleted(t *testing.T) {
 			p.must(makeTemp...)
 			v.SetQuota(quotaBytes)
 			for range 3 {
-				if p.commit(); test.asItStops {
+				p.commit()
+				if test.asItStops {
 					deleteTemp()
 				}
 				p.stop()
@@ -371,7 +373,8 @@ func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
 		nodes.remember(volume.Attr{Inode: inode, Mode: syscall.S_IFREG}, volume.RootInode, "f")
 		last = nodes.open(inode, true)
 	}
-	if nodes.release(last); nodes.crowded() || nodes.countTracked() != maxTracked-1 {
+	nodes.release(last)
+	if nodes.crowded() || nodes.countTracked() != maxTracked-1 {
 		t.Errorf("%d files are tracked", nodes.countTracked())
 	}
 }
@@ -405,7 +408,8 @@ func TestOpenDirectoriesCannotUseUpTheNodesMemory(t *testing.T) {
 			t.Fatal("there is no end to it")
 		}
 	}
-	if nodes.release(handles[0]); !nodes.keepListing(handles[len(handles)-1], listing) {
+	nodes.release(handles[0])
+	if !nodes.keepListing(handles[len(handles)-1], listing) {
 		t.Error("closing one made no room")
 	}
 }
@@ -419,7 +423,8 @@ func TestRandomCallsAtTheQuotaLoseNothing(t *testing.T) {
 	refused := 0
 	for step := range 3000 {
 		c := rareCall(r)
-		if c.Offset %= 1 << 20; w.primary.try(c).Errno == syscall.ENOSPC {
+		c.Offset %= 1 << 20
+		if w.primary.try(c).Errno == syscall.ENOSPC {
 			refused++
 		}
 		if step%50 != 49 {

@@ -237,7 +237,8 @@ func (s *Standby) divide(changed []volume.Extent) (stored, dropped []volume.Exte
 			dropped = blockset.Append(dropped, inode, block)
 			continue
 		}
-		if budget--; !counted {
+		budget--
+		if !counted {
 			room--
 		}
 		stored = blockset.Append(stored, inode, block)
@@ -304,7 +305,8 @@ func (s *Standby) setTimes(inodes []volume.Inode) error {
 		if err != nil {
 			return err
 		}
-		if s.pinned[inode], err = s.mount.link.SetMtime(uint64(inode), attr.Mtime); err != nil {
+		s.pinned[inode], err = s.mount.link.SetMtime(uint64(inode), attr.Mtime)
+		if err != nil {
 			return err
 		}
 	}

@@ -86,7 +86,8 @@ func TestAPromotedMountIsIdenticalToAFreshOne(t *testing.T) {
 		s := newStandby(t, v, Options{Locks: r.IntN(2) == 0})
 		s.mustWarm(t, v.Blocks(ampleBytes), ampleBytes)
 		for range r.IntN(300) {
-			if p.try(randomCall(r)); r.IntN(8) == 0 {
+			p.try(randomCall(r))
+			if r.IntN(8) == 0 {
 				p.commit()
 			}
 			if r.IntN(10) == 0 {
@@ -195,7 +196,8 @@ func TestAStandbyCachesOnlyTheAppsFiles(t *testing.T) {
 	p.commit()
 	s := newStandby(t, p.volume, Options{})
 	everything := volume.Range{Count: 1000}
-	if s.mustWarm(t, []volume.Extent{{Inode: file.Inode, Range: everything}, {Inode: 1, Range: everything}, {Inode: 99, Range: everything}}, ampleBytes); len(s.pinned) > 0 {
+	s.mustWarm(t, []volume.Extent{{Inode: file.Inode, Range: everything}, {Inode: 1, Range: everything}, {Inode: 99, Range: everything}}, ampleBytes)
+	if len(s.pinned) > 0 {
 		t.Errorf("it has pinned %v", s.pinned)
 	}
 }

@@ -122,7 +122,8 @@ func (p *primary) expectToKeepWhatWasRead(sizeBytes int64) {
 	p.t.Helper()
 	read := call{Op: "read", Len: sizeBytes}
 	seen := p.must(read).Text
-	if p.must(call{Op: "ftruncate", Len: sizeBytes + 1}); p.must(read).Text != seen {
+	p.must(call{Op: "ftruncate", Len: sizeBytes + 1})
+	if p.must(read).Text != seen {
 		p.t.Fatal("bytes that the app has read have vanished")
 	}
 	p.must(call{Op: "ftruncate", Len: sizeBytes})

@@ -177,7 +177,8 @@ func TestAReadersCompanionFileIsExcusedOnlyWhileItIsEmptyAndHasNoName(t *testing
 			p.must(call{Op: "put", Path: "db-given", Text: "x"}, call{Op: "put", Path: "db-empty"})
 			f := followWith(t, p, Options{Follow: true, Locks: true, Disposable: []string{"db-shm"}, UnnamedCompanions: true})
 			f.must(test.calls...)
-			if f.wantTampering(test.want); test.want != "[]" {
+			f.wantTampering(test.want)
+			if test.want != "[]" {
 				return
 			}
 			if _, err := os.Stat(f.Dir() + "/db-wal"); err == nil || len(testkit.Must(os.ReadDir(f.Dir()))) != 2 {

@@ -58,7 +58,8 @@ func (w *warming) take(inode volume.Inode) []flusher.Span {
 	spans := w.hot()[inode]
 	delete(w.hot(), inode)
 	for i, span := range spans {
-		if w.roomBytes -= span.Length; w.roomBytes < 0 {
+		w.roomBytes -= span.Length
+		if w.roomBytes < 0 {
 			return spans[:i]
 		}
 	}

@@ -95,7 +95,8 @@ func (s *arithmeticSyntax) instruction(in instruction, at int) (_ instruction, v
 	}
 	in.literals = int(literals)
 	at += in.literals
-	if in.series = s.isSeries.code(&s.coder, in.series); in.series {
+	in.series = s.isSeries.code(&s.coder, in.series)
+	if in.series {
 		return s.series(in, at)
 	}
 	in.from = s.diagonal(in.from, at, in.literals > 0)
@@ -214,7 +215,8 @@ func (s *arithmeticSyntax) series(in instruction, at int) (_ instruction, valid 
 		} else {
 			x = int16(s.wild.code(&s.coder, uint64(uint16(x))))
 		}
-		if line.add(x); s.reading {
+		line.add(x)
+		if s.reading {
 			order.setField(data, x)
 		}
 	}

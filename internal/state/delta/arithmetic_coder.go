@@ -82,7 +82,8 @@ func (f *flag) code(c *coder, bit bool) bool {
 	keepLow := -uint32(one(bit)) // a branch here would be mispredicted half the time
 	c.low, c.high = c.low&keepLow|(middle+1)&^keepLow, middle&keepLow|c.high&^keepLow
 	f.set += uint8(one(bit))
-	if f.seen++; f.seen > 100 { // forget, so as to follow a window that changes in kind
+	f.seen++
+	if f.seen > 100 { // forget, so as to follow a window that changes in kind
 		f.set, f.seen = f.set/2, f.seen/2
 	}
 	if (c.low^c.high)>>24 == 0 {

@@ -97,7 +97,8 @@ func (e *encoder) trySteps(d diagonal, low, stride int) {
 				continue
 			}
 			m := match{instruction: instruction{from: d, step: step{stride: stride, bigEndian: bigEndian}}, at: at}
-			if e.matchStepped(&m); m.length > stride && e.consider(&m) {
+			e.matchStepped(&m)
+			if m.length > stride && e.consider(&m) {
 				break
 			}
 		}
@@ -124,7 +125,8 @@ func (e *encoder) matchStepped(m *match) {
 			return
 		}
 		n := 2 + commonPrefix(ours[2:], theirs[2:])
-		if m.step.amount, m.length = amount, m.length+n; n < stride {
+		m.step.amount, m.length = amount, m.length+n
+		if n < stride {
 			return
 		}
 	}

@@ -30,7 +30,8 @@ func Decode(w *Window, delta []byte, source *Source) error {
 		for at < size && len(copies) < cap(copies) {
 			c := &source.waiting[len(copies)]
 			valid := s.next(&c.instruction, at)
-			if c.at = at + copy(w.Data[at:], r.Raw(c.literals)); !valid || r.Err() != nil {
+			c.at = at + copy(w.Data[at:], r.Raw(c.literals))
+			if !valid || r.Err() != nil {
 				return ErrMalformed
 			}
 			if at = c.end(); c.length > 0 && !c.series {

@@ -129,7 +129,8 @@ func (s step) field(b []byte) int16 {
 }
 
 func (s step) setField(b []byte, x int16) {
-	if b[0], b[1] = byte(x), byte(x>>8); s.bigEndian {
+	b[0], b[1] = byte(x), byte(x>>8)
+	if s.bigEndian {
 		b[0], b[1] = b[1], b[0]
 	}
 }

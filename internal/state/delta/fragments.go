@@ -79,7 +79,8 @@ func (f *fragments) find(b []byte, at int) (diagonal, bool) {
 // Those that give none will be literals, and are added to the table.
 func (e *encoder) tryFragments() {
 	s := &e.search
-	if e.widen(); s.at == e.done && s.reach == 0 && s.best.gain == 0 {
+	e.widen()
+	if s.at == e.done && s.reach == 0 && s.best.gain == 0 {
 		e.addNearby()
 	}
 	end := min(s.at+glanceStride, (s.block+1)*BlockSize, s.end-7)

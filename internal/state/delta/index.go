@@ -257,7 +257,8 @@ func (s *shard) insert(i int, e entry) {
 	for ; !e.empty(); i++ {
 		e, s.entries[i] = s.entries[i], e
 	}
-	if s.count++; i == len(s.entries) {
+	s.count++
+	if i == len(s.entries) {
 		s.entries = slices.Concat(s.entries, make([]entry, overflowSlots))
 	}
 }

@@ -79,11 +79,14 @@ func (e *encoder) parseBlock(i, at int) int {
 	for at < blockEnd {
 		if s.spent > s.patience && at-i*BlockSize < worthwhileRatio*s.spent {
 			at = e.skim(at, blockEnd)
-		} else if e.findMatch(at); s.best.gain > 0 {
-			s.spent += s.best.at - at + copyBytes
-			at = e.take()
 		} else {
-			at, s.spent = min(at+glanceStride, blockEnd), s.spent+glanceStride
+			e.findMatch(at)
+			if s.best.gain > 0 {
+				s.spent += s.best.at - at + copyBytes
+				at = e.take()
+			} else {
+				at, s.spent = min(at+glanceStride, blockEnd), s.spent+glanceStride
+			}
 		}
 	}
 	return at
@@ -134,12 +137,14 @@ func (e *encoder) findMatch(at int) {
 		e.source.facing(e.syntax.recent[0], at)
 	}
 	// Where a block begins, the last diagonal may agree only by chance.
-	if e.beginGlance(at); s.settled() && at != s.start {
+	e.beginGlance(at)
+	if s.settled() && at != s.start {
 		return
 	}
 	for i, l := range s.leads {
 		likeliest := i <= 1 && at%BlockSize == 0
-		if e.glanceAlongLead(l, stuck || likeliest); s.settled() {
+		e.glanceAlongLead(l, stuck || likeliest)
+		if s.settled() {
 			return
 		}
 	}

@@ -63,7 +63,8 @@ func (e *encoder) trySeriesIn(order step, at int) {
 		if l.holds(x) {
 			slope = x - l.last
 		}
-		if l.add(x); gain > best {
+		l.add(x)
+		if gain > best {
 			best, end = gain, i+2
 		}
 	}

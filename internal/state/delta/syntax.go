@@ -115,7 +115,8 @@ func (s *syntax) blockNames() bool {
 		}
 		gap, others := s.number(blockCode, uint64(b.Number-next.Number)), s.number(countCode, uint64(more))
 		fits := gap <= maxBlockNumber && others < uint64(len(w.Blocks)-i)
-		if next.Number += int64(gap); !fits || next.Number+int64(others) > maxBlockNumber {
+		next.Number += int64(gap)
+		if !fits || next.Number+int64(others) > maxBlockNumber {
 			return false
 		}
 		for range others + 1 {
@@ -155,7 +156,8 @@ func (s *syntax) instruction(in *instruction, n name, at int) (valid bool) {
 		return s.series(in, at)
 	case formStep:
 		in.step = s.step(in.step)
-		if n.form = form(s.number(code, uint64(n.form))); n.form >= formStep {
+		n.form = form(s.number(code, uint64(n.form)))
+		if n.form >= formStep {
 			return false
 		}
 	default:
@@ -303,7 +305,8 @@ func (s *syntax) series(in *instruction, at int) (valid bool) {
 			slope += int16(unzigzag(bend - 1))
 			x = line.last + slope
 		}
-		if line.add(x); s.reading {
+		line.add(x)
+		if s.reading {
 			order.setField(data, x)
 		}
 	}

@@ -45,7 +45,8 @@ func inOrder[T any](count, workers int, produce func(int) (T, error), consume fu
 		for n := 0; n < len(ahead) && !next.finished.Load(); n++ {
 			ahead[n].run()
 		}
-		if next.running.Wait(); next.err != nil {
+		next.running.Wait()
+		if next.err != nil {
 			return next.err
 		}
 		ahead[0], ahead = nil, ahead[1:]

@@ -64,7 +64,8 @@ func (m *member) write(name string, offset int64, data []byte) {
 // cut seals, encodes and commits what has been written.
 func (m *member) cut() (parts [][]byte) {
 	cut, err := m.head.Seal()
-	if check(m.t, err); cut == nil {
+	check(m.t, err)
+	if cut == nil {
 		return nil
 	}
 	defer cut.Release()
@@ -82,7 +83,8 @@ func (m *member) cut() (parts [][]byte) {
 func (m *member) apply(parts [][]byte) (size int) {
 	for i, part := range parts {
 		done, err := m.applier.Apply(part)
-		if check(m.t, err); done != (i == len(parts)-1) || len(part) > 1<<20+2*metaPieceBytes {
+		check(m.t, err)
+		if done != (i == len(parts)-1) || len(part) > 1<<20+2*metaPieceBytes {
 			m.t.Fatalf("part %d of %d has %d bytes, and done is %v", i, len(parts), len(part), done)
 		}
 		if size += len(part); done {
@@ -119,7 +121,8 @@ func TestBackupEndsWithThePrimarysBytes(t *testing.T) {
 				primary.write(name, offset, data[:rapid.IntRange(0, len(data)).Draw(t, "length")])
 			}
 		}
-		if backup.apply(primary.cut()); primary.digest() != backup.digest() {
+		backup.apply(primary.cut())
+		if primary.digest() != backup.digest() {
 			t.Fatalf("the copies differ")
 		}
 	})
@@ -140,7 +143,8 @@ func TestLargeCuts(t *testing.T) {
 		primary.file(fmt.Sprint("a file with a long name, number ", i))
 	}
 	parts := primary.cut()
-	if backup.apply(parts); len(parts) < 2 || primary.digest() != backup.digest() {
+	backup.apply(parts)
+	if len(parts) < 2 || primary.digest() != backup.digest() {
 		t.Errorf("after metadata in %d parts, the copies differ", len(parts))
 	}
 }
@@ -206,7 +210,8 @@ func TestEncodingGoesOnWhileTheIndexIsBuiltAndWatched(t *testing.T) {
 		primary.write("log", int64(i)*5000, data[i*70_000:][:5000])
 		backup.apply(primary.cut())
 	}
-	if check(t, group.Wait()); primary.digest() != backup.digest() {
+	check(t, group.Wait())
+	if primary.digest() != backup.digest() {
 		t.Error("the copies differ")
 	}
 }
@@ -221,7 +226,8 @@ func TestACopysIndexFindsWhatItWasGivenLast(t *testing.T) {
 	index.Add(whole, noise(2, len(data)))
 	index.Add(whole, data)
 	index.Finish(int64(len(data)))
-	if primary.encoder = NewEncoder(primary.volume, Options{Index: index}); !primary.encoder.Stats().IndexReady {
+	primary.encoder = NewEncoder(primary.volume, Options{Index: index})
+	if !primary.encoder.Stats().IndexReady {
 		t.Error("the index is not ready")
 	}
 	primary.write("log", 100, data)
@@ -240,7 +246,8 @@ func TestIndexOfRolledBackCutsDoesNoHarm(t *testing.T) {
 	primary.volume.Rollback()
 	primary.head = nil
 	primary.write("a", 100, data)
-	if backup.apply(primary.cut()); primary.digest() != backup.digest() {
+	backup.apply(primary.cut())
+	if primary.digest() != backup.digest() {
 		t.Error("the copies differ")
 	}
 }
@@ -289,7 +296,8 @@ func TestAWrongDeltaIsReplacedByPlainBytes(t *testing.T) {
 		reads := 0
 		base := func(_ delta.Block, p []byte) error {
 			clear(p)
-			if reads++; reads == 1 {
+			reads++
+			if reads == 1 {
 				firstRead(p)
 			}
 			return nil
@@ -320,7 +328,8 @@ func TestTheCheckConfirmsEachSourceWithTheVolume(t *testing.T) {
 	ws, j := new(workspace), plan(cut, 1)[0]
 	check(t, ws.load(cut, j))
 	result, err := primary.encoder.encodeWindow(ws, j, parent{read: wrong, confirm: baseOf(cut.ConfirmBase)}, nil)
-	if check(t, err); primary.encoder.Stats().Fallbacks != 1 {
+	check(t, err)
+	if primary.encoder.Stats().Fallbacks != 1 {
 		t.Error("the wrong source went unnoticed")
 	}
 	backup.apply([][]byte{result.part})

@@ -47,13 +47,15 @@ func packDir(ctx context.Context, dir string, w io.Writer, how packing) error {
 		if err != nil {
 			return err
 		}
-		if e.xattrs, err = xattrs.Of(file); err != nil {
+		e.xattrs, err = xattrs.Of(file)
+		if err != nil {
 			return errors.Join(err, file.Close())
 		} else if e.is(syscall.S_IFDIR) {
 			return errors.Join(p.add(ctx, e, nil), file.Close())
 		}
 		content := diskFile{ReaderAt: file, file: file}
-		if content.room, err = roomOf(file, e); err != nil {
+		content.room, err = roomOf(file, e)
+		if err != nil {
 			return errors.Join(err, file.Close())
 		}
 		if how.direct {
@@ -243,7 +245,8 @@ type diskTree struct {
 
 func (t *diskTree) closeCurrent() error {
 	file := t.current
-	if t.current = nil; file == nil {
+	t.current = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()
@@ -261,7 +264,8 @@ func (t *diskTree) create(e entry) (err error) {
 	case e.is(syscall.S_IFIFO):
 		return t.at(e.place, func(dir int) error { return portable.MakePipe(dir, e.name, 0o600) })
 	}
-	if t.current, err = t.open(e.place, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL); err != nil {
+	t.current, err = t.open(e.place, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	if err != nil {
 		return err
 	}
 	if err = t.current.Truncate(e.size); errors.Is(err, syscall.EFBIG) {

@@ -237,7 +237,8 @@ func TestAFileThatIsLargerThanItsTargetAllowsIsExported(t *testing.T) {
 	check(unix.Getrlimit(unix.RLIMIT_FSIZE, &limit))
 	check(unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: most, Max: limit.Max}))
 	err := UnpackDir(t.Context(), &packed, t.TempDir())
-	if check(unix.Setrlimit(unix.RLIMIT_FSIZE, &limit)); err != nil {
+	check(unix.Setrlimit(unix.RLIMIT_FSIZE, &limit))
+	if err != nil {
 		t.Fatal(err)
 	}
 }
@@ -339,7 +340,8 @@ func TestAnImportReservesWhatTookRoomOnTheDisk(t *testing.T) {
 		head := testkit.Must(v.Head())
 		stream, stop := Packed(t.Context(), dir, false)
 		testkit.Check(t, Import(t.Context(), head, stream, Options{}))
-		if stop(); head.ReservedBytes() != c.reserved {
+		stop()
+		if head.ReservedBytes() != c.reserved {
 			t.Errorf("%s: %d bytes are reserved, not %d", name, head.ReservedBytes(), c.reserved)
 		}
 		testkit.Check(t, v.Close())

@@ -280,7 +280,8 @@ func (u *unpacker) makeDir(at place) (int, error) {
 	at.name = strings.Clone(at.name)
 	dir := unpackedDir{directory: at.asDirectory(len(u.dirs)), skips: u.skips(at)}
 	if dir.skips {
-		if u.skipped++; u.skipped > maxSkippedDirs {
+		u.skipped++
+		if u.skipped > maxSkippedDirs {
 			return 0, errors.New("the scratch directories hold too many others; empty them first")
 		}
 	} else {

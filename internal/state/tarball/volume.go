@@ -64,7 +64,8 @@ type systemTree struct {
 var errNotSystem = errors.New("it is not one of Driftwell's own files")
 
 func (t *systemTree) create(e entry) error {
-	if t.files++; t.files > maxSystemFiles || !e.is(syscall.S_IFREG) {
+	t.files++
+	if t.files > maxSystemFiles || !e.is(syscall.S_IFREG) {
 		return errNotSystem
 	}
 	if e.size > t.freeBytes {
@@ -192,7 +193,8 @@ func (t *volumeTree) describe(at place) (entry, error) {
 		place: at, mode: attr.Mode, uid: attr.UID, gid: attr.GID, mtime: attr.Mtime,
 		size: attr.Size, storedBytes: attr.Blocks * volume.BlockSize, whiteout: attr.IsWhiteout(),
 	}
-	if t.current = attr.Inode; attr.Nlink > 1 && !attr.IsDir() {
+	t.current = attr.Inode
+	if attr.Nlink > 1 && !attr.IsDir() {
 		e.identity[0] = uint64(attr.Inode)
 	}
 	if attr.IsSymlink() {

@@ -49,7 +49,8 @@ func OpenPartial(ctx context.Context, fsys disk.FS, path string, o volume.Option
 		hints: notify.NewQueue[[]byte](maxHintBytes), asks: notify.NewQueue[request](maxAsks),
 	}
 	want := func(e volume.Extent) { p.asks.Put(request{kind: askBlocks, extents: []volume.Extent{e}}, 1) }
-	if p.Volume, err = volume.NewPartial(fsys, path, o, p.read, want); err != nil {
+	p.Volume, err = volume.NewPartial(fsys, path, o, p.read, want)
+	if err != nil {
 		l.close()
 		return nil, err
 	}
@@ -156,7 +157,8 @@ func (p *Partial) fetchHinted(ctx context.Context, dial Dial, pace Pace) error {
 		r.check(p.listHinted(ctx, queue))
 	})
 	err := r.fetchQueued(ctx, queue, len(r.links))
-	if lister.Wait(); err != nil {
+	lister.Wait()
+	if err != nil {
 		return err
 	}
 	p.asks.Put(request{kind: tellHintsFetched}, 1)

@@ -63,7 +63,8 @@ func (f *fed) follow(sendsAhead bool) {
 	defer cut.Release()
 	check(f.encoder.Encode(cut, func(part []byte, last bool) (err error) {
 		step := Step{Data: part}
-		if step.Reads, step.Replaces, err = patch.Footprint(part); !last {
+		step.Reads, step.Replaces, err = patch.Footprint(part)
+		if !last {
 			step.Replaces = nil
 		}
 		if !sendsAhead {
@@ -117,7 +118,8 @@ func TestAPartialCopyShowsExactlyEachVersion(t *testing.T) {
 		for range 40 {
 			s.edit(random)
 			stalled := f.Volume.Stalled()
-			if f.follow(sendsAhead); sendsAhead && notify.Closed(stalled) {
+			f.follow(sendsAhead)
+			if sendsAhead && notify.Closed(stalled) {
 				t.Fatal("decoding had to wait for a block")
 			}
 			views = append(views, [2]*volume.View{s.View(), f.Volume.View()})
@@ -223,7 +225,8 @@ func TestAPartialCopyThatEndsGivesBackItsShareOfThePace(t *testing.T) {
 	arrived := must(pace(ctx, 1))
 	cancel()
 	<-released
-	if arrived(); len(released) > 0 {
+	arrived()
+	if len(released) > 0 {
 		t.Error("it was given back twice")
 	}
 }

@@ -78,7 +78,8 @@ func TestOnlyWhatWasWrittenDuringACopyIsHashed(t *testing.T) {
 	must(Receive(t.Context(), target, dir, options, func(ctx context.Context) (io.ReadWriteCloser, error) {
 		return digestCounter{must(s.dial(ctx)), &hashed}, nil
 	}, nil))
-	if s.expectCopy(target); hashed.Load() != 1 {
+	s.expectCopy(target)
+	if hashed.Load() != 1 {
 		t.Errorf("%d blocks were hashed, want 1", hashed.Load())
 	}
 }

@@ -176,7 +176,8 @@ func TestCopyOfABusyVolume(t *testing.T) {
 				diskUse = max(diskUse, s.Stats().DiskBytes)
 				return func() {}, nil
 			}})
-			if check(err); p.WireBytes > c.maxWireBytes || max(diskUse, target.Used()) > c.maxDiskUse {
+			check(err)
+			if p.WireBytes > c.maxWireBytes || max(diskUse, target.Used()) > c.maxDiskUse {
 				t.Errorf("the source's disk grew to %d and the target's to %d: %+v", diskUse, target.Used(), p)
 			}
 			s.expectCopy(target)

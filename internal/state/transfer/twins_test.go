@@ -18,7 +18,8 @@ func (s *source) swapTwins(random *rand.Rand) {
 	contents := [][]byte{plain, steered, plain, steered, s.random(volume.BlockSize), make([]byte, volume.BlockSize)}
 	for range 1 + random.IntN(2*hotBlocks) {
 		must(s.head.WriteAt(s.file, contents[random.IntN(len(contents))], random.Int64N(hotBlocks)*volume.BlockSize, 2))
-		if s.commit(); random.IntN(2) == 0 {
+		s.commit()
+		if random.IntN(2) == 0 {
 			must(s.Checkpoint())
 		}
 	}
@@ -45,7 +46,8 @@ func TestCopiesAreExactAmidTwinsPowerCutsAndChangesOfSource(t *testing.T) {
 		rewrite := func(volume.Extent, []byte) {
 			mu.Lock()
 			defer mu.Unlock()
-			if extentsToCut--; extentsToCut == 0 {
+			extentsToCut--
+			if extentsToCut == 0 {
 				cutPower()
 			} else if !lastRound {
 				s.swapTwins(random)
@@ -59,8 +61,11 @@ func TestCopiesAreExactAmidTwinsPowerCutsAndChangesOfSource(t *testing.T) {
 		})
 		if err == nil {
 			s.expectCopy(target)
-		} else if target.Crash(); ctx.Err() == nil {
-			t.Fatal(err)
+		} else {
+			target.Crash()
+			if ctx.Err() == nil {
+				t.Fatal(err)
+			}
 		}
 		cutPower()
 	}

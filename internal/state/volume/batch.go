@@ -15,7 +15,8 @@ type batch struct {
 func (b *batch) fill(data []byte) {
 	b.data = data
 	for i := range b.refs() {
-		if b.space[i] = (ref{checksum: checksumOf(blockAt(data, i))}); !b.space[i].isHole() {
+		b.space[i] = (ref{checksum: checksumOf(blockAt(data, i))})
+		if !b.space[i].isHole() {
 			b.copies[i] = blockPool.Get().(*[BlockSize]byte)
 			copy(b.copies[i][:], blockAt(data, i))
 		}

@@ -71,7 +71,8 @@ func TestEverythingAtOnce(t *testing.T) {
 			})
 		}
 		for generation := range uint32(300) {
-			if rewrite(generation); rng.IntN(3) == 0 {
+			rewrite(generation)
+			if rng.IntN(3) == 0 {
 				commit(v, head)
 			}
 		}

@@ -65,11 +65,13 @@ func TestFlippedBitIsFoundAndRepaired(t *testing.T) {
 			if err == nil {
 				continue
 			}
-			if found[name]++; !errors.Is(err, ErrDamaged) {
+			found[name]++
+			if !errors.Is(err, ErrDamaged) {
 				t.Fatalf("a flipped bit in %s: got %v, want ErrDamaged", name, err)
 			}
 			r, plan, err := planRestore(source.View(), bad, Options{})
-			if check(err); plan.MissingBytes > BlockSize {
+			check(err)
+			if plan.MissingBytes > BlockSize {
 				t.Fatalf("a flipped bit in %s costs %d bytes to repair", name, plan.MissingBytes)
 			}
 			check(putAll(r, plan, head))

@@ -129,7 +129,8 @@ func (in *decoder) blocks() {
 			in.Fail()
 			return
 		}
-		if in.draft.setBlock(in.ino, span.First+i, r); in.draft.listed != nil {
+		in.draft.setBlock(in.ino, span.First+i, r)
+		if in.draft.listed != nil {
 			in.draft.listed(in.ino, span.First+i)
 		}
 	}

@@ -179,7 +179,8 @@ func expectSlots(t *testing.T, v *Volume, views ...*View) {
 	live := map[slot]bool{}
 	for _, s := range states {
 		diffBlocks(&state{}, s, func(ino Inode, n int64, _, r ref) {
-			if live[r.slot] = true; v.store.spare.has(r.slot) || v.store.hollow.has(r.slot) {
+			live[r.slot] = true
+			if v.store.spare.has(r.slot) || v.store.hollow.has(r.slot) {
 				t.Fatalf("block %d of inode %d is in the free slot %d", n, ino, r.slot)
 			}
 		})

@@ -45,7 +45,8 @@ func (t *track) note(from, to *state) {
 	defer t.mu.Unlock()
 	diffBlocks(from, to, func(ino Inode, n int64, _, now ref) {
 		var then [1]ref
-		if t.state.locate(ino, n, then[:]); now == then[0] && !now.isHole() {
+		t.state.locate(ino, n, then[:])
+		if now == then[0] && !now.isHole() {
 			t.rewritten[position{ino, n}] = true
 		}
 	})
@@ -129,7 +130,8 @@ func (l *Leap) Encode(emit func(frame []byte) error) error {
 		return emit(append([]byte{leapMeta}, frame...))
 	}}
 	e.changes(l.from.state, l.to.state)
-	if e.flush(); e.err != nil {
+	e.flush()
+	if e.err != nil {
 		return e.err
 	}
 	end := wire.Writer{leapEnd}
@@ -168,7 +170,8 @@ func (l *Leap) encodeBlocks(emit func(frame []byte) error) (err error) {
 	for block := range l.from.rewritten {
 		var then, now [1]ref
 		l.from.state.locate(block.ino, block.n, then[:])
-		if l.to.locate(block.ino, block.n, now[:]); now == then {
+		l.to.locate(block.ino, block.n, now[:])
+		if now == then {
 			add(block.ino, block.n, then[0], now[0])
 		}
 	}

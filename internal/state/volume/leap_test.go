@@ -58,7 +58,8 @@ func TestLeapsFollowAVolume(t *testing.T) {
 			default:
 				must(head.WriteAt(attr.Inode, filled(byte(rng.IntN(3)), 2), rng.Int64N(10*BlockSize), 1))
 			}
-			if commit(v, head); rng.IntN(3) == 0 {
+			commit(v, head)
+			if rng.IntN(3) == 0 {
 				must(v.Checkpoint())
 			}
 		}
@@ -112,7 +113,8 @@ func TestALeapHoldsOnlyWhatChangedAndAppliesOnlyWhole(t *testing.T) {
 			t.Fatalf("without frame %d: %v", i, err)
 		}
 	}
-	if check(applyFrames(other, frames)); !errors.Is(applyFrames(other, frames), ErrVersion) {
+	check(applyFrames(other, frames))
+	if !errors.Is(applyFrames(other, frames), ErrVersion) {
 		t.Error("a leap was applied twice")
 	}
 }

@@ -204,7 +204,8 @@ func (w *world) failOnceAndRestart() {
 	failing, countdown := pick(w.rng, crashdisk.Sync, crashdisk.Write), w.rng.IntN(3)
 	w.disk.SetFault(func(op crashdisk.Op, _ string) error {
 		if op == failing {
-			if countdown--; countdown == -1 {
+			countdown--
+			if countdown == -1 {
 				return syscall.EIO
 			}
 		}

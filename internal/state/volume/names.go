@@ -225,7 +225,8 @@ func (w *View) amend(ino Inode, now int64, change func(*meta)) {
 // unlinked accounts for a file's loss of a name.
 func (w *View) unlinked(ino Inode, now int64) {
 	w.amend(ino, now, func(m *meta) {
-		if m.nlink--; m.isDir() {
+		m.nlink--
+		if m.isDir() {
 			m.nlink = 0
 		}
 	})

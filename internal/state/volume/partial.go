@@ -208,7 +208,8 @@ func (a *absence) await(ino Inode, first int64, refs []ref) error {
 	for !a.ended && a.lacking(refs).Count > 0 {
 		a.arrived.Wait()
 	}
-	if a.waiting--; a.ended {
+	a.waiting--
+	if a.ended {
 		return ErrClosed
 	}
 	if a.waiting == 0 {

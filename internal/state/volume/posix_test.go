@@ -101,7 +101,8 @@ func expectSameTree(t *testing.T, w *View, dir Inode, realDir string) {
 		case attr.Mode != stat.Mode || e.Mode != stat.Mode:
 			t.Fatalf("%s has mode %o, want %o", name, attr.Mode, stat.Mode)
 		case attr.IsDir():
-			if links++; attr.Parent != dir {
+			links++
+			if attr.Parent != dir {
 				t.Fatalf("%s has parent %d, want %d", name, attr.Parent, dir)
 			}
 			expectSameTree(t, w, e.Inode, name)

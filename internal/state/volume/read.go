@@ -115,7 +115,8 @@ func (w *View) readBatch(ino Inode, first int64, p []byte) error {
 		return err
 	}
 	before := space
-	if w.draft.locate(ino, first, refs); sound && space == before {
+	w.draft.locate(ino, first, refs)
+	if sound && space == before {
 		return nil
 	}
 	if err := w.volume.read(ino, first, refs, p); err != nil {

@@ -33,7 +33,8 @@ func TestAFileIsChargedForWhatWasWrittenOrAllocated(t *testing.T) {
 				size = max(size, start+length)
 				mark(start/BlockSize, blocksFor(start+length), true)
 			case 2:
-				if check(head.Fallocate(file, mode, start, length, 1)); mode&FallocateKeepSize == 0 {
+				check(head.Fallocate(file, mode, start, length, 1))
+				if mode&FallocateKeepSize == 0 {
 					size = max(size, start+length)
 				}
 				if start < size {

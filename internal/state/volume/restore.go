@@ -64,7 +64,8 @@ func (r *Restorer) Apply(frame []byte) (last bool, err error) {
 		return false, r.err
 	}
 	r.want.listed = func(ino Inode, n int64) { r.sure.set(r.have.block(ino, n).slot, false) }
-	if r.stamp, err = r.want.apply(frame, withChecksums); err != nil {
+	r.stamp, err = r.want.apply(frame, withChecksums)
+	if err != nil {
 		r.err = fmt.Errorf("manifest: %w", err)
 	}
 	return r.stamp != nil, r.err
@@ -256,7 +257,8 @@ func (r *Restorer) Finish() (*Volume, error) {
 		}
 	}
 	c := checkpoint{&snapshot{state: r.want.freeze(), version: r.stamp.version}, r.stamp.mark}
-	if r.err = r.index.rewrite(c); r.err != nil {
+	r.err = r.index.rewrite(c)
+	if r.err != nil {
 		return nil, r.err
 	}
 	r.store.trim()

@@ -43,7 +43,8 @@ func (s *slotSet) set(x slot, member bool) {
 // upward and wrap around, so blocks written together tend to lie together.
 func (s *slotSet) take() slot {
 	for s.words[s.cursor] == 0 {
-		if s.cursor++; s.cursor == len(s.words) {
+		s.cursor++
+		if s.cursor == len(s.words) {
 			s.cursor = 0
 		}
 	}

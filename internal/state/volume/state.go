@@ -25,7 +25,8 @@ func checksumOf(block []byte) (c checksum) {
 		return c
 	}
 	hash := xxh3.Hash128(block).Bytes()
-	if copy(c[:], hash[:]); c == (checksum{}) {
+	copy(c[:], hash[:])
+	if c == (checksum{}) {
 		return standIn
 	}
 	return c

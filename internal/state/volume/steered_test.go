@@ -65,7 +65,8 @@ func TestAManifestListsATwinThatTookItsBlocksSlot(t *testing.T) {
 			must(head.WriteAt(ino, block, 0, 1))
 			cut := must(head.Seal())
 			check(v.Commit(cut.Version(), nil))
-			if cut.Release(); checkpoint {
+			cut.Release()
+			if checkpoint {
 				must(v.Checkpoint())
 			}
 			return v.committed.block(ino, 0)
@@ -78,13 +79,16 @@ func TestAManifestListsATwinThatTookItsBlocksSlot(t *testing.T) {
 		before := commit(plain, true)
 		describe()
 		check(r.PutFresh(Extent{ino, Range{0, 2}}, must(readFile(head, ino))))
-		if commit(filled('n', 1), true); commit(steered, checkpointed) != before {
+		commit(filled('n', 1), true)
+		if commit(steered, checkpointed) != before {
 			t.Fatal("the twin has another slot")
 		}
-		if describe(); !slices.Equal(r.Unsure(), []Extent{{ino, Range{0, 1}}}) {
+		describe()
+		if !slices.Equal(r.Unsure(), []Extent{{ino, Range{0, 1}}}) {
 			t.Errorf("the restorer is unsure of %v", r.Unsure())
 		}
-		if describer.Close(); len(v.described) > 0 {
+		describer.Close()
+		if len(v.described) > 0 {
 			t.Error("the volume still tracks a manifest")
 		}
 	}

@@ -41,7 +41,8 @@ func (s *snapshot) drop() garbage {
 
 // unpin releases one pin, and adds s to pile if that was the last. The caller holds mu.
 func (s *snapshot) unpin(pile []garbage) []garbage {
-	if s.pins--; s.pins > 0 || s.dropped.Load() {
+	s.pins--
+	if s.pins > 0 || s.dropped.Load() {
 		return pile
 	}
 	return append(pile, s.drop())

@@ -91,7 +91,8 @@ func TestZerosAreHoles(t *testing.T) {
 	var runs []int64
 	for offset := int64(0); ; {
 		start, end, err := head.NextData(ino, offset)
-		if check(err); start == end {
+		check(err)
+		if start == end {
 			break
 		}
 		runs, offset = append(runs, start, end), end
@@ -203,7 +204,8 @@ func TestSumCoversMetadata(t *testing.T) {
 	for i, change := range changes {
 		sum, digest := head.Sum(), must(head.Digest(t.Context()))
 		check(change())
-		if commit(v, head); head.Sum() == sum || must(head.Digest(t.Context())) == digest {
+		commit(v, head)
+		if head.Sum() == sum || must(head.Digest(t.Context())) == digest {
 			t.Errorf("change %d left the Sum or the digest as it was", i)
 		}
 	}

@@ -146,7 +146,8 @@ func (p *Ports) follow() bool {
 			if err == nil {
 				continue
 			}
-			if failed[number] = fmt.Errorf("the public port %d cannot be opened: %w", number, err); p.failed[number] == nil {
+			failed[number] = fmt.Errorf("the public port %d cannot be opened: %w", number, err)
+			if p.failed[number] == nil {
 				p.cfg.Record(service, "port-shut", failed[number].Error())
 			}
 		}

@@ -96,7 +96,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		order(name)
 	case "/unframed": // neither a length nor chunks
 		w.Header().Set("Transfer-Encoding", "identity")
-		if say("half"); r.Method == http.MethodPost {
+		say("half")
+		if r.Method == http.MethodPost {
 			order(name)
 		}
 	case "/picture":
@@ -157,7 +158,8 @@ func work() {
 			for hoard := [][]byte(nil); r.URL.Path == "/hoard"; { // until the kernel kills it
 				hoard = append(hoard, bytes.Repeat([]byte{1}, 1<<20+len(hoard)))
 			}
-			if pause(r); r.URL.Path == "/crash" {
+			pause(r)
+			if r.URL.Path == "/crash" {
 				debug.SetTraceback("crash") // which ends in SIGABRT
 				panic("a bug")
 			} else if r.URL.Path == "/killed" {

@@ -99,7 +99,8 @@ func serveDevouring(w http.ResponseWriter, r *http.Request) {
 		}
 		time.Sleep(time.Until(until))
 		var used syscall.Rusage
-		if check(syscall.Getrusage(syscall.RUSAGE_SELF, &used)); time.Duration(used.Utime.Nano()+used.Stime.Nano()) < 3*time.Second {
+		check(syscall.Getrusage(syscall.RUSAGE_SELF, &used))
+		if time.Duration(used.Utime.Nano()+used.Stime.Nano()) < 3*time.Second {
 			err = syscall.EAGAIN
 		}
 	}

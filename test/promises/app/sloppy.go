@@ -29,7 +29,8 @@ func serveSloppily(listener net.Listener, handler http.Handler) error {
 				if err != nil {
 					return
 				}
-				if answerSloppily(conn, r, handler); r.Close {
+				answerSloppily(conn, r, handler)
+				if r.Close {
 					return
 				}
 			}

@@ -55,7 +55,8 @@ func Caller(addresses map[string]string, trust *tls.Config, level string) Role {
 func (c *Client) sendOn(ctx context.Context, call call, isLast bool) bool {
 	a := c.Begin(record.Call)
 	defer c.crowd.recorder.Add(a)
-	if a.Node = call.node; oneIn(2) {
+	a.Node = call.node
+	if oneIn(2) {
 		a.Kind, a.Level = record.Read, record.Linearizable
 	} else {
 		a.Write = c.crowd.newName("w")
@@ -83,7 +84,8 @@ func readReply(a *record.Attempt, resp *http.Response, isLast bool) error {
 	reply, err := grpc.Read(resp.Body)
 	if err == nil {
 		answers, view, _ := strings.Cut(string(reply), " ")
-		if a.Answers, a.View = answers, lastView(view); !isLast {
+		a.Answers, a.View = answers, lastView(view)
+		if !isLast {
 			return nil
 		}
 		_, err = grpc.Read(resp.Body)

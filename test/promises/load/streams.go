@@ -28,7 +28,8 @@ func (c *Client) open(ctx context.Context, path string, status int, header map[s
 		a.Failure = lastClause(err)
 		return nil, a
 	}
-	if c.noteHead(a, resp); a.Status != status {
+	c.noteHead(a, resp)
+	if a.Status != status {
 		body, _ := io.ReadAll(resp.Body)
 		a.Body = string(body)
 		_ = resp.Body.Close()

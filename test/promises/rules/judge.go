@@ -40,7 +40,8 @@ func (v *Verdict) Judge(holds bool, format string, args ...any) {
 	if holds {
 		return
 	}
-	if v.Breaches++; len(v.Examples) < mostExamples {
+	v.Breaches++
+	if len(v.Examples) < mostExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
 }
@@ -48,7 +49,8 @@ func (v *Verdict) Judge(holds bool, format string, args ...any) {
 // add counts the same rule's verdict on one instance.
 func (v *Verdict) add(key string, instance Verdict) {
 	v.Judged += instance.Judged
-	if v.Breaches += instance.Breaches; instance.Breaches > 0 && len(v.Examples) < mostExamples {
+	v.Breaches += instance.Breaches
+	if instance.Breaches > 0 && len(v.Examples) < mostExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf("in the instance %s: %s", key, instance.Examples[0]))
 	}
 }
@@ -142,7 +144,8 @@ func Doubt(r *record.Record) (planted int, blind []string) {
 		if rule.judge(newHistory(r)).Breaches > 0 || !r.HasLog || !rule.Plant(newHistory(&spoilt)) {
 			continue
 		}
-		if planted++; rule.judge(newHistory(&spoilt)).Breaches == 0 {
+		planted++
+		if rule.judge(newHistory(&spoilt)).Breaches == 0 {
 			blind = append(blind, rule.Name)
 		}
 	}

@@ -58,7 +58,8 @@ func namedKeys(s *Stage) {
 		s.Wait(3 * time.Second)
 		s.Recover()
 	}
-	if s.Logf("%d writes got 504", unknown.Load()); unknown.Load() == 0 {
+	s.Logf("%d writes got 504", unknown.Load())
+	if unknown.Load() == 0 {
 		s.Must(errNoControl)
 	}
 }
@@ -82,7 +83,8 @@ func queueCleared(s *Stage) {
 	stop := s.Play(4, 40*ms, func(_ context.Context, c *load.Client) {
 		a := c.Begin(record.Other)
 		req := c.Request(a, "POST", "/queue/always", fmt.Appendf(nil, `{"Write": "failing-%d", "Shape": %q}`, names.Add(1), chain.Throttled))
-		if c.Fetch(a, req); a.Queued {
+		c.Fetch(a, req)
+		if a.Queued {
 			accepted.Store(a.Key, a)
 		}
 	})

@@ -78,7 +78,8 @@ func (s *Stage) sealWithout(absent string, lose func() error) {
 		s.Await(sealHolds, recoveryBound, func() error {
 			for _, args := range [][]string{{"deploy", hermit}, {"deploy", thief}, {"delete", serviceName, "--yes"}} {
 				err := s.Operate(args...)
-				if s.Claim(sealHolds, err != nil, "%v succeeded", args); err != nil && !namesSeal(err, absent) {
+				s.Claim(sealHolds, err != nil, "%v succeeded", args)
+				if err != nil && !namesSeal(err, absent) {
 					return err
 				}
 			}

@@ -248,7 +248,8 @@ func (s *Stage) queueWhileDown(next func(last *record.Attempt) (chain.Order, boo
 func queueFull(s *Stage) {
 	order, sent := chain.Order{Padding: strings.Repeat("x", 2<<20)}, 0
 	s.queueWhileDown(func(last *record.Attempt) (chain.Order, bool) {
-		if sent++; sent > 100 || last.Code == "full" {
+		sent++
+		if sent > 100 || last.Code == "full" {
 			s.Claim(queueRefuses, last.Code == "full" && sent > 10, "write %d got (%v)", sent, last)
 			return order, false
 		}

@@ -60,7 +60,8 @@ func (s *Stage) Do(verb string, machines ...string) {
 	case "stop":
 		s.Claim(stopsCleanly, err == nil, "%v", err)
 	case "start":
-		if s.Claim(nodesLive, err == nil, "%v", err); err != nil {
+		s.Claim(nodesLive, err == nil, "%v", err)
+		if err != nil {
 			panic(ended{})
 		}
 	default:

@@ -131,7 +131,8 @@ func noiseOf(name string, size int) []byte {
 func (s *Stage) download(c *load.Client, size int, sized bool) *record.Attempt {
 	a := c.Begin(record.Other)
 	body := c.Fetch(a, c.Request(a, "GET", fmt.Sprintf("/download?bytes=%d&sized=%t", size, sized), nil))
-	if s.recorder.Add(a); a.Status == http.StatusOK {
+	s.recorder.Add(a)
+	if a.Status == http.StatusOK {
 		isTrue := bytes.Equal(body, noiseOf(a.ID, len(body)))
 		isWhole := len(body) == size
 		s.Claim(downloadIsWhole, isTrue && (isWhole || a.Failure != ""), "(%v) has %d of %d bytes", a, len(body), size)

@@ -166,7 +166,8 @@ func slowSwing(s *Stage) {
 			s.claimFewCopies(other)
 		}
 		for j, service := range services {
-			if stops[j](); i == 0 {
+			stops[j]()
+			if i == 0 {
 				settled[service] = s.countEvents("planned-add-copy", service)
 			}
 		}

@@ -302,7 +302,8 @@ func nameTwice(s *Stage) {
 	s.Must(s.Poll(20*time.Second, func() error { return servesUnheard(deploy()) }))
 	order, mark := marked()
 	a := s.askOf(serviceName, "POST", "/write", fmt.Sprintf(`{"Write": "second", "Padding": %q}`, order.Padding), "d-1")
-	if s.Wait(2 * time.Second); a.Status != 200 || !s.hasMark(mark, present...) {
+	s.Wait(2 * time.Second)
+	if a.Status != 200 || !s.hasMark(mark, present...) {
 		s.Must(fmt.Errorf("the second service's write is on no disk: %v", a))
 	}
 	s.Heal()
@@ -348,7 +349,8 @@ func quota(s *Stage) {
 		func() { _ = s.Move(s.Members().Voters("backup")[0]) },
 		func() { s.Strike("power-off", s.Primary()); s.Heal() },
 	} {
-		if restart(); !s.answers(fullGoesOn, "GET", "/read/linearizable") {
+		restart()
+		if !s.answers(fullGoesOn, "GET", "/read/linearizable") {
 			panic(ended{})
 		}
 	}

@@ -274,7 +274,8 @@ func erasure(s *Stage) {
 			s.askOf(name, "POST", path, fmt.Sprintf(`{"Write": "w", "Padding": %q}`, mark), node)
 		}
 	}
-	if s.Wait(2 * time.Second); !s.hasMark(mark, "a-1") {
+	s.Wait(2 * time.Second)
+	if !s.hasMark(mark, "a-1") {
 		s.Must(errNoControl)
 	}
 	s.Must(s.Operate("node", "drain", "a-1"))
@@ -326,7 +327,8 @@ func forcedErasure(s *Stage) {
 	primary, backup, witness := status.Primary.Node, status.Voters("backup")[0], status.Voters("witness")[0]
 	_, mark := marked()
 	s.askOf(name, "POST", "/write", fmt.Sprintf(`{"Write": "w", "Padding": %q}`, mark), primary)
-	if s.Wait(2 * time.Second); !s.hasMark(mark, backup) {
+	s.Wait(2 * time.Second)
+	if !s.hasMark(mark, backup) {
 		s.Must(errNoControl)
 	}
 	s.Strike("power-off", primary, witness)

@@ -163,7 +163,8 @@ func (s *Stage) expect(nodes []string, method, path string, status int, code str
 	if change != nil {
 		change(req)
 	}
-	if c.Fetch(a, req); a.Status != status || a.Code != code || a.Replayed {
+	c.Fetch(a, req)
+	if a.Status != status || a.Code != code || a.Replayed {
 		return fmt.Errorf("%s %s: want %d %q, got (%v)", method, path, status, code, a)
 	}
 	return nil
@@ -187,7 +188,8 @@ func badRequests(s *Stage) {
 		}
 		for i := range len(token) - 1 { // The last character may have bits that mean nothing.
 			forged := []byte(token)
-			if forged[i] = 'A'; token[i] == 'A' {
+			forged[i] = 'A'
+			if token[i] == 'A' {
 				forged[i] = 'B'
 			}
 			check(refusesBadly, "GET", "/read/session", 400, "forged-token", header("Driftwell-Session", string(forged)))

@@ -197,7 +197,8 @@ func undo(s *Stage, interruptAfter func(primary string)) (repeated bool) {
 			err = s.Poll(recoveryBound, func() error { return s.Operate(restore...) })
 		}
 	}
-	if s.Claim(restoreSucceeds, err == nil, "%v", err); err != nil {
+	s.Claim(restoreSucceeds, err == nil, "%v", err)
+	if err != nil {
 		return repeated
 	}
 	u.ended = u.recorder.Now()
@@ -236,12 +237,14 @@ var undoingTime = regexp.MustCompile("--at (\\S+)` undoes this")
 // undoRestore goes to the time that the restore has printed.
 func (u *undoing) undoRestore(said string) {
 	s, at := u.stage, undoingTime.FindStringSubmatch(said)
-	if s.Claim(restoreIsUndone, at != nil, "it said %s", said); at == nil {
+	s.Claim(restoreIsUndone, at != nil, "it said %s", said)
+	if at == nil {
 		return
 	}
 	s.redundantPrimary(undoneService)
 	err := s.Operate("restore", undoneService, "--yes", "--at", at[1])
-	if s.Claim(restoreIsUndone, err == nil, "%v", err); err != nil {
+	s.Claim(restoreIsUndone, err == nil, "%v", err)
+	if err != nil {
 		return
 	}
 	log := u.readLog()
@@ -334,7 +337,8 @@ func privateFork(s *Stage) {
 	s.awaitRun()
 	copied := s.NewClient().Begin(record.Backup)
 	err := s.Operate("fork", serviceName, fork)
-	if s.Claim(restoreSucceeds, err == nil, "%v", err); err != nil {
+	s.Claim(restoreSucceeds, err == nil, "%v", err)
+	if err != nil {
 		return
 	}
 	s.Play(2, 100*ms, func(context.Context, *load.Client) {

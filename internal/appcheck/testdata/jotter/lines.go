@@ -59,7 +59,8 @@ func addLine(file *os.File, flaw string, line []byte) {
 		must(file.Sync())
 	}
 	_, err := file.Write(append(line, '\n'))
-	if must(err); flaw == "none" || flaw == "shows-others-early" {
+	must(err)
+	if flaw == "none" || flaw == "shows-others-early" {
 		must(file.Sync())
 	}
 }

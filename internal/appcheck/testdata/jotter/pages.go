@@ -46,7 +46,8 @@ func servePages() {
 	var remembered, unsaved atomic.Value
 	http.HandleFunc("PUT /page", func(_ http.ResponseWriter, r *http.Request) {
 		text, _ := io.ReadAll(r.Body)
-		if remembered.Store(text); r.FormValue("late") != "" {
+		remembered.Store(text)
+		if r.FormValue("late") != "" {
 			unsaved.Store(text)
 		} else {
 			replace(pagePath, text)

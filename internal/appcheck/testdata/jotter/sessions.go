@@ -20,7 +20,8 @@ func serveLogins(flaw string) func(http.HandlerFunc) http.HandlerFunc {
 	var memory sync.Map
 	http.HandleFunc("POST /login", func(w http.ResponseWriter, r *http.Request) {
 		token := rand.Text()
-		if memory.Store(token, nil); place != "memory" {
+		memory.Store(token, nil)
+		if place != "memory" {
 			must(os.WriteFile(filepath.Join("/", place, token), []byte("user"), 0o644))
 		}
 		if r.FormValue("by") == "cookie" {

@@ -59,7 +59,8 @@ func answer(manner string) {
 	if manner == "through-a-child" || manner == "tidy" {
 		child := exec.Command(os.Args[0], "answer", "")
 		child.Stdout = os.Stdout
-		if check(child.Run()); manner == "tidy" {
+		check(child.Run())
+		if manner == "tidy" {
 			return
 		}
 		die()

@@ -89,7 +89,8 @@ func sendfileCases() {
 	try := func(socket, file int, offset *int64, count int) {
 		n, err := syscall.Sendfile(socket, file, offset, count)
 		position, _ := opened.Seek(0, io.SeekCurrent)
-		if fmt.Println(n, err, position); offset != nil {
+		fmt.Println(n, err, position)
+		if offset != nil {
 			fmt.Println(*offset)
 		}
 	}

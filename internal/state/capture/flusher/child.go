@@ -38,7 +38,8 @@ func sendLink(dir string, link *os.File) (_ *child, err error) {
 		}
 		_ = old.control.Close() // its flusher has died
 	}
-	if shared.flusher, err = start(); err != nil {
+	shared.flusher, err = start()
+	if err != nil {
 		return nil, fmt.Errorf("start the flusher: %w", err)
 	}
 	return shared.flusher, shared.flusher.send(dir, link)

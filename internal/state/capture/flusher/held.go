@@ -57,7 +57,8 @@ func (s *watchedSocket) await(call func() error) error {
 		if err := call(); !errors.Is(err, unix.EAGAIN) {
 			return err
 		}
-		if tracedLooks++; !isTraced(s.thread) {
+		tracedLooks++
+		if !isTraced(s.thread) {
 			tracedLooks = 0
 		}
 		if max(tracedLooks, s.flusher.pulse.missed(s.flusher.control)) >= maxHeldLooks {

@@ -65,7 +65,8 @@ func (m *mount) pass(r request) (answer reply, err error) {
 	} else if err != nil {
 		return answer, err
 	}
-	if answer.locks, err = m.listLocks(r.mode, openRest); err != nil {
+	answer.locks, err = m.listLocks(r.mode, openRest)
+	if err != nil {
 		return answer, err
 	}
 	// The flush comes last. If it finds nothing, the other files stood still while these were copied.

@@ -77,7 +77,8 @@ func newConn(socket *os.File, stream io.ReadWriter) conn {
 
 func (c conn) write(message wire.Writer, bulk ...[]byte) error {
 	var frame wire.Writer
-	if frame.Bytes(message); len(bulk) > 0 {
+	frame.Bytes(message)
+	if len(bulk) > 0 {
 		frame = append((*c.bulk)[:0], frame...)
 		for _, data := range bulk {
 			frame.Raw(data)

@@ -114,7 +114,8 @@ func (s *server) drain() (connected bool) {
 		case err != nil:
 			return errors.Is(err, unix.EAGAIN)
 		}
-		if taken++; taken%longBurst == 0 {
+		taken++
+		if taken%longBurst == 0 {
 			s.addHelper()
 		}
 		s.dispatch(in[:n], unanswered)
@@ -201,7 +202,8 @@ func (s *server) dispatchRead(request []byte) {
 	small := (*fuse.ReadIn)(unsafe.Pointer(&request[0])).Size <= maxQuickReadBytes
 	answer := func(request []byte) {
 		began := time.Now()
-		if s.answer(request); small && time.Since(began) < quickRead {
+		s.answer(request)
+		if small && time.Since(began) < quickRead {
 			s.quickReads.Add(1)
 		} else if small {
 			s.quickReads.Store(0)

@@ -93,7 +93,8 @@ func (h *History) add(l Lock) {
 	if h.all || slices.Contains(h.ranges, l) {
 		return
 	}
-	if h.ranges = append(h.ranges, l); len(h.ranges) > maxHistory {
+	h.ranges = append(h.ranges, l)
+	if len(h.ranges) > maxHistory {
 		*h = Everything()
 	}
 }

@@ -62,7 +62,8 @@ func (t *Table) release(inode, handle uint64) {
 	if _, held := t.files[inode][handle]; !held {
 		return
 	}
-	if delete(t.files[inode], handle); len(t.files[inode]) == 0 {
+	delete(t.files[inode], handle)
+	if len(t.files[inode]) == 0 {
 		delete(t.files, inode)
 	}
 	t.freed.Broadcast()

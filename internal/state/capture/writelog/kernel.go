@@ -45,10 +45,12 @@ type Programs struct {
 // The error is [errors.ErrUnsupported] on a kernel that is too old.
 func Load() (_ *Programs, err error) {
 	var a assembler
-	if a.layout, err = readLayout(); err != nil {
+	a.layout, err = readLayout()
+	if err != nil {
 		return nil, err
 	}
-	if a.excerpts, err = planExcerpts(a.layout); err != nil {
+	a.excerpts, err = planExcerpts(a.layout)
+	if err != nil {
 		return nil, err
 	}
 	p := &Programs{layout: a.layout, logs: map[uint32]*Log{}}
@@ -73,16 +75,20 @@ func Load() (_ *Programs, err error) {
 		return nil, err
 	}
 	p.counters = unsafe.Slice(counterAt(memory), counters)
-	if p.peeker, err = p.load("writelog_peek", peekProgram()); err != nil {
+	p.peeker, err = p.load("writelog_peek", peekProgram())
+	if err != nil {
 		return nil, err
 	}
-	if a.pagesAt, err = p.locatePages(); err != nil {
+	a.pagesAt, err = p.locatePages()
+	if err != nil {
 		return nil, err
 	}
-	if p.onWrite, err = p.load("writelog_write", a.writeProgram()); err != nil {
+	p.onWrite, err = p.load("writelog_write", a.writeProgram())
+	if err != nil {
 		return nil, err
 	}
-	if p.onFault, err = p.load("writelog_fault", a.faultProgram()); err != nil {
+	p.onFault, err = p.load("writelog_fault", a.faultProgram())
+	if err != nil {
 		return nil, err
 	}
 	return p, nil

@@ -201,7 +201,8 @@ func TestARingThatFillsFirstDropsBytesAndThenFails(t *testing.T) {
 	for range ringBytes / headerBytes {
 		testkit.Must(unix.Pwrite(w.fd, page[:1], 0))
 	}
-	if w.events(); !errors.Is(w.Err(), ErrLost) {
+	w.events()
+	if !errors.Is(w.Err(), ErrLost) {
 		t.Fatalf("got %v, want %v", w.Err(), ErrLost)
 	}
 }
@@ -306,7 +307,8 @@ func TestAMappingIsNoticedEvenAfterItHasGone(t *testing.T) {
 			t.Error("a mapping that has not been used was missed")
 		}
 		use(mapping)
-		if testkit.Check(t, unix.Munmap(mapping)); !w.WasMapped(before) || write() == before {
+		testkit.Check(t, unix.Munmap(mapping))
+		if !w.WasMapped(before) || write() == before {
 			t.Errorf("%s was missed", name)
 		}
 	}

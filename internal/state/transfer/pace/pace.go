@@ -228,7 +228,8 @@ func (p *Pacer) observe(now time.Time, requestBytes int) {
 
 // moveCeiling ignores the losses of the step after it has lowered the ceiling, which date from before.
 func (p *Pacer) moveCeiling(got float64) {
-	if p.borneFor--; p.borneFor < 0 {
+	p.borneFor--
+	if p.borneFor < 0 {
 		p.borne = 0
 	}
 	lost := p.losses()

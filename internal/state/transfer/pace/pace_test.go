@@ -121,7 +121,8 @@ func TestDelaysFromElsewhereDoNotStarveATransfer(t *testing.T) {
 			}
 			return 0
 		})
-		if t.Logf("%s: %.0f%% used", name, 100*used); used < 0.5 {
+		t.Logf("%s: %.0f%% used", name, 100*used)
+		if used < 0.5 {
 			t.Error("want half of the link")
 		}
 	}
@@ -148,7 +149,8 @@ func TestATransferGivesWayOnALinkThatDropsRatherThanDelays(t *testing.T) {
 	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond, maxQueue: 3 * time.Millisecond}
 	used := l.transfer(t, func(time.Duration) time.Duration { return 0 })
 	lost := float64(l.lostProbes.Load()) / float64(len(l.delays))
-	if t.Logf("%.0f%% used, %.0f%% of probes lost", 100*used, 100*lost); used < 0.6 || lost > 0.1 {
+	t.Logf("%.0f%% used, %.0f%% of probes lost", 100*used, 100*lost)
+	if used < 0.6 || lost > 0.1 {
 		t.Error("want 60% of the link, and a tenth lost at most")
 	}
 	if l.slowdowns.ForLoss == 0 || l.slowdowns.ForDelay > 0 {
@@ -172,7 +174,8 @@ func TestJitterCostsATransferLittle(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, uint64(at/(3*probeInterval))))
 				return time.Duration(random.ExpFloat64() * float64(8*time.Millisecond))
 			})
-			if t.Logf("%v, seed %d: %.0f%% used", rtt, seed, 100*used); used < 0.8 {
+			t.Logf("%v, seed %d: %.0f%% used", rtt, seed, 100*used)
+			if used < 0.8 {
 				t.Error("want 80% of the link")
 			}
 		}
@@ -207,7 +210,8 @@ func TestASourceThatIsStalledCostsATransferLittle(t *testing.T) {
 	for seed := range uint64(3) {
 		l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond, stalledFor: stalls(seed, 20*time.Millisecond)}
 		used := l.transfer(t, func(time.Duration) time.Duration { return 0 })
-		if t.Logf("seed %d: %.0f%% used", seed, 100*used); used < 0.5 {
+		t.Logf("seed %d: %.0f%% used", seed, 100*used)
+		if used < 0.5 {
 			t.Error("want half of the link")
 		}
 	}
@@ -267,7 +271,8 @@ func TestATransferStillHeedsItsOwnLossesAmongRandomOnes(t *testing.T) {
 		return 0
 	})
 	lost := float64(l.lostProbes.Load()-random) / float64(len(l.delays))
-	if t.Logf("%.0f%% used, %.0f%% of probes lost by that", 100*used, 100*lost); used < 0.5 || lost > 0.2 {
+	t.Logf("%.0f%% used, %.0f%% of probes lost by that", 100*used, 100*lost)
+	if used < 0.5 || lost > 0.2 {
 		t.Error("want half of the link, and a fifth lost at most")
 	}
 }

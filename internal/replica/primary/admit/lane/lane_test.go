@@ -49,7 +49,8 @@ func TestAnOverloadedAppStaysBusyAndQuickAndThenRecovers(t *testing.T) {
 		for _, multiple := range []float64{1.5, 2, 4} {
 			got := m.offer(multiple*capacity, length)
 			share := float64(len(got.waits)) / length.Seconds() / capacity
-			if t.Logf("at %g×: %.0f%% of capacity: %v", multiple, 100*share, got); share < 0.9 || got.p99() > time.Second || !m.c.Overloaded(m.now) {
+			t.Logf("at %g×: %.0f%% of capacity: %v", multiple, 100*share, got)
+			if share < 0.9 || got.p99() > time.Second || !m.c.Overloaded(m.now) {
 				t.Fail()
 			}
 			m.offer(0.8*capacity, 5*time.Second)
@@ -67,7 +68,8 @@ func TestABacklogIsServedAndNotRefused(t *testing.T) {
 			m.offer(0.8*capacity, 2*time.Second)
 			m.stalled = false
 			got := m.offer(0.8*capacity, time.Minute)
-			if t.Logf("%s: %v", when, got); got.refused > 0 || m.c.Waiting() > int(capacity/2) {
+			t.Logf("%s: %v", when, got)
+			if got.refused > 0 || m.c.Waiting() > int(capacity/2) {
 				t.Fail()
 			}
 		}

@@ -125,7 +125,8 @@ func (m *model) abandon(r *request) {
 		return
 	}
 	m.owed += m.leaving
-	if m.c.Dequeue(&r.Ticket); m.rng.Float64() < m.retries {
+	m.c.Dequeue(&r.Ticket)
+	if m.rng.Float64() < m.retries {
 		m.arrive()
 	}
 }

@@ -164,7 +164,8 @@ func main() {
 	}
 	var broken atomic.Bool
 	front := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if broken.CompareAndSwap(false, r.URL.Path == "/break"); broken.Load() {
+		broken.CompareAndSwap(false, r.URL.Path == "/break")
+		if broken.Load() {
 			w.WriteHeader(http.StatusBadGateway)
 			return
 		}
