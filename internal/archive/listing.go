@@ -45,7 +45,9 @@ func (a Archive) visit(ctx context.Context, dir string, see func(backup.Listed) 
 	return a.visitAfter(ctx, dir, "", maxBytes, see)
 }
 
-func (a Archive) visitAfter(ctx context.Context, dir, after string, maxBytes int64, see func(backup.Listed) bool) error {
+func (a Archive) visitAfter(
+	ctx context.Context, dir, after string, maxBytes int64, see func(backup.Listed) bool,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
 	return a.visitForLong(ctx, dir, after, maxBytes, see)

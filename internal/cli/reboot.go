@@ -33,7 +33,8 @@ func newPrepareRebootCommand() *cobra.Command {
 // readGeneration returns what a node that started now would have as its [node.Config.Generation].
 func readGeneration(bookmarkPath string) (uint64, error) {
 	announced := rewind.IsAnnounced(os.DirFS("/"))
-	generation, stop, err := rewind.Watch(rewind.KernelLog, rewind.Bookmark{Path: bookmarkPath, Wary: announced}, func() {})
+	bookmark := rewind.Bookmark{Path: bookmarkPath, Wary: announced}
+	generation, stop, err := rewind.Watch(rewind.KernelLog, bookmark, func() {})
 	switch {
 	case err == nil:
 		stop()

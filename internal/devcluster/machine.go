@@ -314,7 +314,8 @@ func (m *machine) finishShutdown(ctx context.Context) {
 		return
 	}
 	m.thawDisk()
-	out, err := exec.CommandContext(ctx, m.binary, "node", "prepare-reboot", "--runtime-dir", m.runtimeDir).CombinedOutput()
+	prepare := exec.CommandContext(ctx, m.binary, "node", "prepare-reboot", "--runtime-dir", m.runtimeDir)
+	out, err := prepare.CombinedOutput()
 	if err != nil { // Its disk may be full or broken, or its program an earlier release.
 		m.logger.Warn("the clean stop was not stored", "machine", m.name, "error", err, "output", string(out))
 	}

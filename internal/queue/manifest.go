@@ -145,8 +145,8 @@ func (logs asideLogs) mayHold(service id.Service) bool {
 	return false
 }
 
-// purgeAside erases each log that was set aside, if it has only a deleted service's writes and others' that were purged.
-// It fails for one that another service may still need, since nothing can be taken out of a damaged log.
+// purgeAside erases each log that was set aside, if it has only a deleted service's writes and others' that were
+// purged. It fails for one that another service may still need, since nothing can be taken out of a damaged log.
 func (q *Queue) purgeAside(service id.Service) (err error) {
 	if len(q.asideLogs()) == 0 {
 		return nil

@@ -320,7 +320,8 @@ func (s Spec) MayUndercut(next Spec) bool {
 	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
 	losesHost = losesHost || next.Private && !s.Private
 	losesSite := next.IsWidenedBy(s)
-	queuesAlike := alike && maps.Equal(s.Queues, next.Queues) && slices.Equal(s.Idempotency.Caller, next.Idempotency.Caller)
+	callersAlike := slices.Equal(s.Idempotency.Caller, next.Idempotency.Caller)
+	queuesAlike := alike && maps.Equal(s.Queues, next.Queues) && callersAlike
 	readsDiffer := !alike || s.movesHome(&next)
 	return losesHost || losesSite || !s.Instances.findsAs(next.Instances) || s.AnswersAlone() && readsDiffer ||
 		len(s.Queues) > 0 && !queuesAlike

@@ -84,7 +84,8 @@ func moveDuringStreams(t *testing.T, spec rig.Spec) {
 	for request, answer := range answers {
 		body, err := io.ReadAll(answer.Body)
 		whole := strings.HasSuffix(string(body), "end\n") || strings.HasSuffix(string(body), "saved\n")
-		t.Logf("%s: %s, %d lines, whole: %v, error: %v", request, answer.Status, strings.Count(string(body), "\n"), whole, err)
+		t.Logf("%s: %s, %d lines, whole: %v, error: %v",
+			request, answer.Status, strings.Count(string(body), "\n"), whole, err)
 		if err == nil && !whole {
 			t.Errorf("%s was cut short, and ended like a whole answer; the order is in the state %d times", request, tillCount(s, "rome-1", "a"))
 		}

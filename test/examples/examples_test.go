@@ -190,7 +190,8 @@ func TestCheckRecommendsAKindOfReaderThatIsTried(t *testing.T) {
 			t.Parallel()
 			kind := e.recommendedReaders(rig.Up(t, rig.Sites(0, "london")))
 			t.Logf("it recommends %q", kind)
-			if !slices.ContainsFunc(e.trials, func(tr trial) bool { return tr.readers == kind && (tr.local || kind == "none") }) {
+			hasThemAnswer := func(tr trial) bool { return tr.readers == kind && (tr.local || kind == "none") }
+			if !slices.ContainsFunc(e.trials, hasThemAnswer) {
 				t.Error("no trial has such readers answer")
 			}
 		})

@@ -198,7 +198,8 @@ func (n *node) inquire() {
 			}
 		}
 		n.misled = goneBack && f.Answered > len(f.Silent) && f.Latest.Index < w.checker.configuration.At.Index
-		switch w.Counts["inquiry"]++; w.Bug {
+		w.Counts["inquiry"]++
+		switch w.Bug {
 		case SkipsInquiries:
 			f = group.Findings{CatalogRead: true, Answered: 1}
 		case CountsNoNodes:

@@ -133,8 +133,8 @@ func TestServiceKeepsItsPromisesWhileVotesFleeFromStrain(t *testing.T) {
 
 func TestFormerMembersNeverReviveTheGroup(t *testing.T) {
 	t.Parallel()
-	explore(t, Config{GroupOnly: true, Migrates: true}, "former group", "former quorum", "inquiry", "no catalog", "recovered", "resumed", "removed",
-		"gone back since leaving")
+	explore(t, Config{GroupOnly: true, Migrates: true}, "former group", "former quorum", "inquiry", "no catalog",
+		"recovered", "resumed", "removed", "gone back since leaving")
 }
 
 func TestASecondGroupNeedsTheCatalogAndMostNodesRestored(t *testing.T) {

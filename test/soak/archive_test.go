@@ -95,7 +95,8 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 		c.Must(c.Start(t.Context(), primary))
 	}
 	for upset, release := 0, 1; upset < *perRound; upset++ {
-		switch r.awaitWrites(100 + rng.IntN(300)); upset % 3 {
+		r.awaitWrites(100 + rng.IntN(300))
+		switch upset % 3 {
 		case 0:
 			crash([]func(context.Context, string) error{c.Kill, c.PowerOff}[rng.IntN(2)])
 		case 1:

@@ -11,7 +11,8 @@ import (
 
 // nextRecord returns a record after one more change of the kinds that a catalog allows. A new incarnation is given.
 func nextRecord(s Service, next id.Incarnation, random *rand.Rand) Service {
-	switch s.Revision++; {
+	s.Revision++
+	switch {
 	case s.State == Deleted:
 		if s.TokenKey == nil {
 			s.TokenKey = []byte{byte(random.Uint32()), byte(random.Uint32())}

@@ -107,7 +107,8 @@ func (s *Source) replaceWildcard(ctx context.Context, magic *certmagic.Config, o
 	}
 	defer func() { _ = s.storage.Unlock(ctx, lock) }() // it cannot fail
 	name := s.wildcardName()
-	if err := s.config.ACME.Store.RefreshFile(ctx, certmagic.StorageKeys.SiteCert(s.issuer.IssuerKey(), name)); err != nil {
+	certificateKey := certmagic.StorageKeys.SiteCert(s.issuer.IssuerKey(), name)
+	if err := s.config.ACME.Store.RefreshFile(ctx, certificateKey); err != nil {
 		return err
 	}
 	if stored := s.stored(name); stored != nil && !stored.Leaf.Equal(old.Leaf) {

@@ -95,7 +95,8 @@ func (w *response) endHead(beginning []byte) {
 func (w *response) isChunked() bool { return w.hasBody && w.leftBytes < 0 }
 
 func (w *response) Write(p []byte) (int, error) {
-	switch w.WriteHeader(http.StatusOK); {
+	w.WriteHeader(http.StatusOK)
+	switch {
 	case len(p) == 0:
 		return 0, nil
 	case !w.hasBody:

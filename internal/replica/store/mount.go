@@ -125,7 +125,8 @@ func (s *Store) Lead(want Mounting, start func(Head) (*primary.Primary, error)) 
 	if err != nil {
 		return nil, err
 	}
-	s.primary, err = start(Head{View: view, Mount: mount, Quiet: s.follower.Moment().Quiet, Locks: s.follower.Moment().Locks})
+	moment := s.follower.Moment()
+	s.primary, err = start(Head{View: view, Mount: mount, Quiet: moment.Quiet, Locks: moment.Locks})
 	if err != nil {
 		return nil, errors.Join(err, mount.Close())
 	}

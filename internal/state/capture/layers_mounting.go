@@ -1,7 +1,7 @@
 package capture
 
-// To mount an overlay, the kernel makes a few files and removes them again. If a full state refused those, its app could
-// never start, and so never free any room.
+// To mount an overlay, the kernel makes a few files and removes them again. If a full state refused those, its app
+// could never start, and so never free any room.
 
 import (
 	"sync/atomic"

@@ -196,7 +196,9 @@ func TestAStandbyCachesOnlyTheAppsFiles(t *testing.T) {
 	p.commit()
 	s := newStandby(t, p.volume, Options{})
 	everything := volume.Range{Count: 1000}
-	s.mustWarm(t, []volume.Extent{{Inode: file.Inode, Range: everything}, {Inode: 1, Range: everything}, {Inode: 99, Range: everything}}, ampleBytes)
+	s.mustWarm(t, []volume.Extent{
+		{Inode: file.Inode, Range: everything}, {Inode: 1, Range: everything}, {Inode: 99, Range: everything},
+	}, ampleBytes)
 	if len(s.pinned) > 0 {
 		t.Errorf("it has pinned %v", s.pinned)
 	}
