@@ -16,7 +16,7 @@ import (
 
 // startOnNodesCPUs has libcontainer start a process.
 func (c *Container) startOnNodesCPUs(process *libcontainer.Process) error {
-	if !c.runtime.pinsProcesses {
+	if !c.runtime.pinsProcesses || !cgroup.KeepsAffinity() {
 		return c.inner.Start(process)
 	}
 	cpus, _ := cgroup.Affinity()

@@ -11,6 +11,11 @@ the filter makes that call do nothing. Whatever process Driftwell moves between 
 
 Pinning alone would have been less code. But it takes from every app the choice among its node's CPUs.
 
+**A mistake, by reading.** The first version enabled `cpuset` on cgroup v2 while the node was still in its unit's group.
+The kernel allows that for a threaded controller, but the group's children can then take no process, so a confined node
+could not have started. Now `cpuset` follows the other controllers. Only a model of that rule tests it. A node whose
+CPUs have all gone offline also failed to start containers, and now leaves them unpinned.
+
 **Cost.** None for a node that is not confined. One that is reads its affinity once, so a later `taskset -p` on the node
 does not reach its containers.
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -54,7 +55,14 @@ func CPUs() (cpus []int) {
 	return cpus
 }
 
+// KeepsAffinity reports whether the caller can still run on any CPU of [Affinity]. All of those may go offline.
+func KeepsAffinity() bool {
+	var now unix.CPUSet
+	return unix.SchedGetaffinity(0, &now) == nil && slices.ContainsFunc(CPUs(), now.IsSet)
+}
+
 // PassAffinity gives [Affinity] to each thread of a process, if it is narrowed.
+// A process that may have none of those CPUs stays where it is.
 func PassAffinity(pid int) error {
 	set, narrowed := Affinity()
 	// A thread that has yet to get it may start another meanwhile.
@@ -70,7 +78,9 @@ func PassAffinity(pid int) error {
 			}
 			passed[thread.Name()], foundNew = true, true
 			id, _ := strconv.Atoi(thread.Name()) // The kernel lists only numbers.
-			if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+			err := unix.SchedSetaffinity(id, &set)
+			isGone, hasNoSuchCPU := errors.Is(err, unix.ESRCH), errors.Is(err, unix.EINVAL)
+			if err != nil && !isGone && !hasNoSuchCPU {
 				return fmt.Errorf("set the CPU affinity of thread %d: %w", id, err)
 			}
 		}
@@ -99,10 +109,20 @@ func (g Group) KeepToAffinity() error {
 
 // passControllers lets the children of a group on v2 have limits, and cpusets if they will need those.
 func passControllers(dir string) error {
-	if _, narrowed := Affinity(); narrowed {
-		_ = write(dir, "cgroup.subtree_control", "+cpuset") // KeepToAffinity reports its lack
+	_, narrowed := Affinity()
+	return enableControllers(func(list string) error { return write(dir, "cgroup.subtree_control", list) }, narrowed)
+}
+
+// enableControllers asks for cpuset only once the others are on, which shows that the group holds no process.
+// One that does is given cpuset alone too. But it then becomes a thread root, whose children can take no process.
+func enableControllers(enable func(list string) error, withCpuset bool) error {
+	if err := enable(controllers); err != nil {
+		return err
 	}
-	return write(dir, "cgroup.subtree_control", controllers)
+	if withCpuset {
+		_ = enable("+cpuset") // KeepToAffinity reports its lack
+	}
+	return nil
 }
 
 // Confine lets g's processes, and those of groups made beneath it later, run only on those CPUs.
