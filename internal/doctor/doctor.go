@@ -49,6 +49,7 @@ type check struct {
 // Examine runs every check.
 func Examine(ctx context.Context, c Config) []Finding {
 	return run(slices.Concat([]check{{"root", checkRoot}}, kernelChecks(c.inScratch(checkUserNamespaces)), []check{
+		lockTracing,
 		{"open files", checkOpenFiles}, {"tenants' shares", checkShares}, {"TCP memory", checkTCPMemory},
 		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)},
 		{"overlays", c.inScratch(checkOverlays)}, {"scratch disks", checkScratchDisks}, {"write log", checkWriteLog},
@@ -63,12 +64,17 @@ func ExamineKernel(dir string) []Finding {
 	return run(kernelChecks(func() Finding { return checkUserNamespaces(dir) }))
 }
 
+var lockTracing = check{"lock tracing", checkLockTracing}
+
+// ExamineLockTracing is apart from [ExamineKernel] since it is slow, and a node can start without its result.
+func ExamineLockTracing() Finding { return run([]check{lockTracing})[0] }
+
 func kernelChecks(userNamespaces func() Finding) []check {
 	return []check{
 		{"cgroups", checkCgroups}, // first, since it may move the process
 		{"fuse", checkFUSE}, {"dirty pages", checkDirtyPages},
 		{"seccomp", checkSeccomp}, {"user namespaces", userNamespaces},
-		{"lock tracing", checkLockTracing}, {"exit tracing", checkExitTracing}, {"crash tracing", checkCrashTracing},
+		{"exit tracing", checkExitTracing}, {"crash tracing", checkCrashTracing},
 	}
 }
 

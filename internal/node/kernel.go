@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/doctor"
@@ -21,12 +22,31 @@ func (n *node) tryKernel() error {
 		case doctor.Failure:
 			return fmt.Errorf("this machine cannot run a node: %s: %s; %s", f.Check, f.Detail, f.Remedy)
 		case doctor.Warning:
-			n.Logger.Warn(f.Detail, "check", f.Check, "remedy", f.Remedy)
+			n.warnOf(f)
 		case doctor.OK:
 		}
 	}
 	if err := container.CheckTenants(n.Dir); err != nil && !n.TrustTenants {
 		n.lacks.noTenants = err.Error()
 	}
+	n.prepareLockTracing()
 	return nil
+}
+
+func (n *node) warnOf(f doctor.Finding) {
+	n.Logger.Warn(f.Detail, "check", f.Check, "remedy", f.Remedy)
+}
+
+// prepareLockTracing decodes the kernel's BTF beside the rest of the start. Only a primary with live readers waits.
+func (n *node) prepareLockTracing() {
+	var preparing sync.WaitGroup
+	preparing.Go(func() {
+		if f := doctor.ExamineLockTracing(); f.Verdict != doctor.OK {
+			n.warnOf(f)
+		}
+	})
+	n.closers = append(n.closers, func() error {
+		preparing.Wait()
+		return nil
+	})
 }

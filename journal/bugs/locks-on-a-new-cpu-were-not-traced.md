@@ -17,7 +17,7 @@ Comparing each event's count with the records in its ring failed too, since Linu
 - The verifier of Linux 6.1 refused the first program, which ended that search by a test for zero. Only the guests of `test/kernels` showed it.
 - The kernel counts the runs of a program that it skips, and a skip counts as a loss. There was none in 3.8 million locks by 64 threads on two CPUs, on Linux 7.3.
 
-**Cost.** It needs BPF and BTF. Without them every range counts as locked, as it did without perf events. A node reads the kernel's BTF once more at its start, and keeps 3 MiB of the kernel's memory.
+**Cost.** It needs BPF and BTF. Without them every range counts as locked, as it did without perf events. A node reads the kernel's BTF once more, beside the rest of its start, and only a primary with live readers waits for that. It keeps 3 MiB of the kernel's memory.
 Each mount had 68 KiB for each CPU. These are CPU times, on a machine with a load of over 200 and other nodes' events on the same tracepoint, less each program's start:
 
 | | Rings | Program |
