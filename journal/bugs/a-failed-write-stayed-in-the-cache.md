@@ -37,8 +37,12 @@ A refused write can put 128 KiB into the overdraft.
 That costs a restart of the primary if any process is killed with a request in the queue, while the app writes to a set-ID file that is not wholly cached, or just after a write has fallen short.
 Before Linux 6.5, no file can be shown to be cached. Each read of a mount that has such a file takes one more lock. The time was not measured.
 
-**Left, by reading.** Twice the kernel sends a write through with no word beforehand: a direct one that a store through `mmap` races, and a file's first write if a `chmod` clears the set-ID bit just then.
-If such a write is killed, the cut takes the strays that are still cached, and proves nothing. No test has met either.
+**Two gaps in that proof.** If the kernel forgot the whole file, the next open filled its cache with no read, and the proof passed. Such a filling now counts as a read.
+A `chmod`, `chown` or truncation could clear the set-ID bit while a first write waited for the file, which the kernel then sent through with no word. Such a call now exposes a file that is open for writing.
+That test checks the exposure, and does not stage the race.
+
+**Left, by reading.** The kernel also sends a direct write through with no word if a store through `mmap` races it. If that write is killed, the cut takes the strays that are still cached, and proves nothing.
+No test can meet that moment every time. To expose every directly written file would bring back the restarts of the table's first row.
 
 **A wrong guess.** To kill a writer while the mount sat on its first request seemed a sure way to make strays. It made none in 180 kills. The test stalls the mount and kills a writer whose request is in the queue.
 

@@ -19,8 +19,8 @@ import (
 // cached, and none has been read from the mount since the last cut. Otherwise the mount fails, and the primary starts
 // again from its last commit. Nothing that the app said after that commit has left it (I2).
 //
-// Only an exposed file needs the proof. A set-ID file is exposed once the kernel has asked to clear its bits, which
-// precedes the first write that it sends through. Any file is exposed, until the next cut, by a write that falls short,
+// Only an exposed file needs the proof. A set-ID file is exposed once any call has asked to clear its bits, which
+// precedes the first write that is sent through. Any file is exposed, until the next cut, by a write that falls short,
 // since the kernel may then send the rest of that call through the cache.
 
 var errStraysMayBeGone = errors.New("a process was killed as it wrote, and the kernel may have dropped bytes of that " +
@@ -65,7 +65,7 @@ func (x *exposures) add(inode volume.Inode, e exposure) {
 func (x *exposures) noteSetID(inode volume.Inode)      { x.add(inode, exposure{setID: true}) }
 func (x *exposures) noteShortWrite(inode volume.Inode) { x.add(inode, exposure{fellShort: true}) }
 
-// noteRead must come before the view is read.
+// noteRead must come before the kernel gets the bytes.
 func (x *exposures) noteRead(inode volume.Inode, r byteRange) {
 	x.locked(func() {
 		_, isUnproven := x.unproven[inode]
@@ -139,6 +139,12 @@ func (x *exposures) settle(sizeOf func(volume.Inode) int64) (reread volume.Inode
 func (fs *fileSystem) sizeOf(inode volume.Inode) int64 {
 	attr, _ := fs.view.GetAttr(inode)
 	return attr.Size
+}
+
+// putInCache counts as a read, since it too hides that pages were dropped. Failing only leaves them cold.
+func (fs *fileSystem) putInCache(inode volume.Inode, offset int64, data []byte) {
+	fs.exposures.noteRead(inode, byteRange{offset, offset + int64(len(data))})
+	fs.server.InodeNotifyStoreCache(uint64(inode), offset, data)
 }
 
 // demandProof takes the files that were exposed when a request was found to be withdrawn.

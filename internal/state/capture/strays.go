@@ -46,8 +46,12 @@ func (fs *fileSystem) expectWriteThrough(inode volume.Inode) {
 }
 
 // exposeIfSetID looks for the request that sets nothing, which the kernel makes before it sends a write through.
+// It makes none if another call clears the bits while the writer waits for the file, so such a call counts too.
 func (fs *fileSystem) exposeIfSetID(in *fuse.SetAttrIn) {
-	if setsNothing := in.Valid&^(fuse.FATTR_FH|fuse.FATTR_KILL_SUIDGID) == 0; !setsNothing || fs.opts.Follow {
+	const mayClearBits = fuse.FATTR_MODE | fuse.FATTR_UID | fuse.FATTR_GID | fuse.FATTR_KILL_SUIDGID
+	setsNothing := in.Valid&^(fuse.FATTR_FH|fuse.FATTR_KILL_SUIDGID) == 0
+	mayRaceWriter := in.Valid&mayClearBits != 0 && fs.nodes.isWritable(volume.Inode(in.NodeId))
+	if fs.opts.Follow || !setsNothing && !mayRaceWriter {
 		return
 	}
 	if attr, _ := fs.view.GetAttr(volume.Inode(in.NodeId)); hasSetID(attr) { // The change itself reports a failure.

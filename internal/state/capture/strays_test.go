@@ -69,13 +69,18 @@ func TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused(t *testing.T) {
 			write := call{Op: "write", Offset: r.Int64N(fileBytes), Len: 1 + r.Int64N(9000), Seed: r.Uint64()}
 			p.must(call{Op: "write", Slot: slot, Text: "plain"}, call{Op: "chmod", Path: open.Path, Mode: modes[slot]})
 			p.commitAndCompare()
+			p.commit() // All of each file was cached before this cut.
+			// So only an older kernel, a new page, a direct write or a hole can leave the next one without proof.
+			mayRestart := opts.WriteLog == nil || write.Offset+write.Len > fileBytes
 			switch r.IntN(7) {
 			case 0:
+				mayRestart = true
 				open.Flags |= unix.O_DIRECT
 				write.Offset, write.Len = 0, 300<<10
 				p.killAmid(r, open, write)
 			case 1, 2:
 				mode := unix.FALLOC_FL_KEEP_SIZE | pick[uint32](r, 0, unix.FALLOC_FL_PUNCH_HOLE)
+				mayRestart = mayRestart || mode&unix.FALLOC_FL_PUNCH_HOLE != 0
 				p.killAmid(r, open, call{Op: "fallocate", Mode: mode, Offset: write.Offset, Len: write.Len})
 			case 3:
 				write.Slot, write.Len = 2, 2*quotaBytes
@@ -87,6 +92,9 @@ func TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused(t *testing.T) {
 				p.killAmid(r, open, write)
 			}
 			if !p.cutAfterKill() {
+				if !mayRestart {
+					t.Fatalf("round %d: the primary must restart, though the kernel has kept every page", round)
+				}
 				p = p.restart()
 				p.must(create(0, "0"), create(1, "1"), create(2, "2"))
 			}
@@ -243,6 +251,63 @@ func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 					p = p.restart()
 				}
 			}
+		})
+	}
+}
+
+// The first open of a small file fills its cache, with no read.
+func TestNoCutFollowsStraysThatVanishWithTheirInodeThoughItsCacheIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	const sizeBytes, maxKills = 8 << 10, 3000
+	p, r := startWithSetIDFile(t, withLog(t, Options{}), 0o2666, sizeBytes), newRand(t)
+	open, closeIt := call{Op: "open", Path: "f"}, call{Op: "close"}
+	file := testkit.Must(p.head.Lookup(volume.RootInode, "f")).Inode
+	forget := func() bool { // It fails if the flusher has happened to open the file.
+		p.server.EntryNotify(uint64(volume.RootInode), "f")
+		p.must(call{Op: "statfs", Repeat: 50}) // The kernel sends its forgets between other requests.
+		_, isKnown := p.fs.nodes.get(file)
+		return !isKnown
+	}
+	for range maxKills {
+		p = p.restart() // so that the flusher has never opened the file
+		p.must(open, call{Op: "read", Len: sizeBytes}, closeIt)
+		p.killInQueue(r, call{Op: "open", Path: "f", Flags: os.O_RDWR}, call{Op: "write", Len: sizeBytes, Seed: r.Uint64()})
+		p.must(open)
+		seen := p.must(call{Op: "read", Len: sizeBytes}).Text
+		p.must(closeIt)
+		isSaved := func() bool { return checksum(testkit.Must(readFile(p.head, "f"))) == seen }
+		if isSaved() || !forget() {
+			continue
+		}
+		p.must(open)
+		if p.cutAfterKill() && !isSaved() {
+			t.Fatal("bytes that the app has read have vanished")
+		}
+		return
+	}
+	t.Fatal("no kill has left strays in a file that the kernel then forgot")
+}
+
+// A thread that saw the bit, and then waited for the file's lock, is sent through the cache with no further word.
+func TestAFileThatLosesItsSetIDBitBesideAWriterNeedsProofAfterAKill(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 8 << 10
+	for _, clearing := range []call{
+		{Op: "chmod", Path: "f", Mode: 0o666},
+		{Op: "chown", Path: "f", Offset: 999, Len: 999},
+		{Op: "ftruncate", Len: sizeBytes},
+	} {
+		t.Run(clearing.Op, func(t *testing.T) {
+			p := startWithSetIDFile(t, Options{}, 0o4666, sizeBytes)
+			p.must(clearing)
+			if len(p.fs.exposures.list()) != 1 {
+				t.Error("a kill would now go without proof")
+			}
+			p.must(call{Op: "close"})
+			eventually(t, "a closed file needs none", func() bool {
+				p.commit()
+				return len(p.fs.exposures.list()) == 0
+			})
 		})
 	}
 }
