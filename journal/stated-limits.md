@@ -1,7 +1,7 @@
 # Stated limits
 
 **The problem.** A review held that ten known issues were not bugs of Driftwell's: a bare server shows the same, or they need somebody's false word.
-Moving an entry out of the list on a wrong argument would hide a bug. So a reviewer who had not made the arguments checked each.
+Moving an entry out of the list on a wrong argument would hide a bug. So each argument was checked again, on its own.
 
 **The rule.** An entry leaves only if the same app, with the same fault and no Driftwell, gives its client the same or worse, or if it needs a false word or more than f lost disks.
 That is weaker than [the earlier rule](assumptions.md), that no fix can exist. So the killed worker without BPF, which failed that one, passes this.
