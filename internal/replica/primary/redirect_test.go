@@ -122,6 +122,9 @@ func TestAClientThatAnswersAChallengeMayKeepItsKey(t *testing.T) {
 
 		r.expect(r.sendKeyed("b", "POST", "/guarded-too-late"), "")
 		r.expect(as("ada", "b", "/guarded-too-late"), "key-reused")
+
+		r.expect(r.sendKeyed("c", "POST", "/guarded-after-litter"), "")
+		r.expect(as("ada", "c", "/guarded-after-litter"), "key-reused")
 	})
 }
 

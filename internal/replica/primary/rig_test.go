@@ -110,6 +110,7 @@ type rig struct {
 	confirms        atomic.Int32
 	changes         atomic.Uint64
 	cachedChanges   atomic.Uint64 // which only a pass over the files finds
+	litterChanges   atomic.Uint64
 	finishSlow      chan struct{}
 	// The encoding of the next cut waits for slowEncoding, if that is set.
 	slowEncoding atomic.Pointer[chan struct{}]
@@ -180,6 +181,7 @@ func (r *rig) failOver() {
 			return &counter{
 				view: head, inApp: &r.inApp, overQuota: &r.overQuota, appEnds: r.appEnds, finishSlow: r.finishSlow, startTime: startTime,
 				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}), lockedForHealth: &r.lockedForHealth,
+				litterChanges: &r.litterChanges,
 				cachedChanges: &r.cachedChanges, unsavable: &r.unsavable, sidecars: len(s.Sidecars),
 				startFailure: startFailure,
 			}, nil
@@ -290,6 +292,7 @@ func (r *rig) ChangesSoFar() (uint64, error) {
 
 func (r *rig) Activity() <-chan struct{} { return r.activity }
 func (r *rig) Changes() uint64           { return r.changes.Load() }
+func (r *rig) LitterChanges() uint64     { return r.litterChanges.Load() }
 func (r *rig) LastChanged() string       { return "file" }
 func (r *rig) LocksDue() bool            { return false }
 func (r *rig) Begin(*volume.Cut) func(emit func([]byte, bool) error) error {
@@ -314,6 +317,7 @@ type counter struct {
 	// healthChanges has it change a file too.
 	healthChanges atomic.Bool
 	cachedChanges *atomic.Uint64
+	litterChanges *atomic.Uint64
 	slowHealth    atomic.Bool
 	healthTime    atomic.Int64
 	exits         atomic.Uint64
@@ -417,10 +421,13 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		return &exchange.Answer{Status: http.StatusFound, Header: next}, nil
 	case "/again":
 		return &exchange.Answer{Status: http.StatusTemporaryRedirect, Header: http.Header{"Location": {"#end"}}}, nil
-	case "/guarded", "/guarded-too-late":
+	case "/guarded", "/guarded-too-late", "/guarded-after-litter":
 		if req.Header["Authorization"] == nil {
 			if kind == "/guarded-too-late" {
 				c.cachedChanges.Add(1)
+			}
+			if kind == "/guarded-after-litter" {
+				c.litterChanges.Add(1)
 			}
 			challenge := http.Header{"Www-Authenticate": {"Basic"}}
 			return &exchange.Answer{Status: http.StatusUnauthorized, Header: challenge}, nil

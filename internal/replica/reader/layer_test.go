@@ -121,3 +121,20 @@ func TestAFileWithoutANameIsNoChange(t *testing.T) {
 		}
 	})
 }
+
+func TestThePrimaryCountsItsChangesToLitterApart(t *testing.T) {
+	layered := func(s *spec.Spec) { s.Layered = true }
+	g := newRigWith(t, imageOf(t, drawer), spec.ReadersSnapshot, layered, "NAMELESS=/tmp/heartbeat")
+	for uri, counts := range map[string]bool{
+		"/mark/tmp/orders": true, "/mark/orders.log": true, "/touch/order.lock": true, "/mark/a.pyc": false, "/pid": false,
+	} {
+		testkit.Must(g.mount.ChangesSoFar())
+		before := g.mount.LitterChanges()
+		testkit.Must(g.ask(http.MethodGet, uri, ""))
+		testkit.Must(g.mount.ChangesSoFar())
+		hasCounted := g.mount.LitterChanges() != before
+		if hasCounted != counts {
+			t.Errorf("%s has counted: %t", uri, hasCounted)
+		}
+	}
+}

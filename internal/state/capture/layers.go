@@ -146,12 +146,19 @@ func (fs *fileSystem) excuses(t Tampering) (excused, passing bool) {
 		return false, false
 	}
 	fs.lastLitter.Store(&file)
+	if !isNameless && !layers.IsRuntimes(file.Path) {
+		fs.litterChanges.Add(1)
+	}
 	if isNameless || !fs.opts.Follow || !fs.tampering.hasStarted() || fs.opts.Litter.ReaderMayKeep(file.Path) {
 		return true, false
 	}
 	staysEmpty := err == nil && attr.Size == 0 && !t.addsBytes()
 	return staysEmpty && layers.IsProcessFile(file.Path), t.inode.IsPrivate()
 }
+
+// LitterChanges counts the changes that [Mount.Changes] leaves out as litter, but which a later request could see.
+// It is up to date after [Mount.ChangesSoFar].
+func (m *Mount) LitterChanges() uint64 { return m.fs.litterChanges.Load() }
 
 // noteArrival follows a rename in a layer, where a file's path decides what a change to it means.
 func (fs *fileSystem) noteArrival(dir volume.Inode, name string) {
