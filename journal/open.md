@@ -15,6 +15,17 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left).
 - **So can the second start in a row that is killed for its time:** `TestASaveOutlivesManyStartsThatAreKilledForTheirTime`. [A long recovery needs that commit](uncut-starts.md#a-start-that-runs-out-of-time).
 - **A failed release leaves its writes to the old one if it has called the outside:** `TestAFailedTrialStartThatHasCalledOutLeavesNoWrite`. [Each other choice](outbound-calls.md#starts) repeats a call, or keeps an app from starting.
+- **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
+
+### Readers and layers
+
+- **A reader answers after it has added to a log outside `state`:** `TestAReaderDoesNotAnswerOnceItHasAddedToALog`. To refuse would take readers from every app that logs outside `scratch` ([the excuses](bugs/litter-hid-data.md)).
+- **A live reader's stores into litter of its start go unnoticed:** `TestALiveReaderDoesNotAnswerOnceItHasStoredIntoLitterOfItsStart`. To try: compare those files after each answer, as [others are](layers.md#what-it-misses).
+
+### Specs from `init`
+
+- [A job with no sign of being one](bugs/a-failover-repeated-a-slow-seed.md) looks like a worker: `TestASlowJobThatLooksLikeAWorkerEndsBeforeAnyRequest`.
+- [A setting in a file of the image](bugs/init-made-scratch-of-too-much.md) does not keep a directory out of `scratch`: `TestInitListsNoScratchWhereAFileOfTheImagePutsData`.
 
 ### Former members
 
@@ -25,6 +36,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - **A host gets 503 at a node that lacks the catalog, if a peer passes it a stale record that claims the host too.** [Nothing orders the records of two names](sealed-catalog.md).
   It [asks its peers for later records](bugs/a-stale-record-held-up-a-host.md), so this lasts only while none has one: `TestAHostIsServedThoughAStaleRecordClaimsIt`.
+- **A restarted catalog gives out no name until most nodes have answered:** `TestARestartedCatalogTakesADeployWhileOneOfTwoNodesIsDown`. [It cannot tell a restart from a restore](bugs/a-catalog-that-is-restored-without-notice.md).
 - **A mirror from before a recovery brings back the record of a service whose tombstone ee1446f wrote without its ancestors:** `TestAnOldRecordDoesNotOutrankATombstoneThatHasLostItsAncestors`.
   The name then gets 503 until it is deleted again. To let such a tombstone win [would stop a service that a restore has brought back](bugs/hearsay-outranked-a-tombstone.md).
 - At a service that 5eba9b2 restored, the forgotten keys of a source that still runs in the cluster can run again, since [they look like those that any service passes on](data-of-version-1.md#the-source): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`.
@@ -42,6 +54,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - By reading, a copy under another name can still refuse a key that its original passes on, [if the gateway that made it had seen no response since before the restore](bugs/a-restored-copy-refused-its-originals-keys.md).
 - [The pins of a first base](stand-ins.md) are in memory, so a restart of every copy leaves a gap. A small state could be written to a file beside the copy.
+- [Only a leader stores a release](stand-ins.md#the-end), so a quarantined copy cannot archive the writes of one that the store lacks: `TestTheWritesOfAReleaseFromDuringAnOutageAreArchivedFromQuarantine`.
 - `archive check` prints the gaps that restarts left before `upgrade finish`, but not the seconds before each crash of that time. A restore to those is refused.
 - A primary whose node lacks `--archive` says so, but does not hand over to a member that has it.
 
@@ -68,7 +81,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk [returns only if its own log or a replaced copy has the room](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** It cannot catch up with a state that has shrunk.
   A fast writer may still fill a replica's disk while its replacement is being copied. Images, spool and queue [still have fixed reserves](disk-account.md).
-- **A killed direct write that raced a store through `mmap`** can still leave [bytes that vanish](bugs/a-failed-write-stayed-in-the-cache.md), by reading.
+- **A killed direct write that raced a store through `mmap`** can still leave [bytes that vanish](bugs/a-failed-write-stayed-in-the-cache.md), by reading: `TestAFileThatIsWrittenDirectlyAndThroughAMappingNeedsProofAfterAKill`.
+- **A kill that has left no strays can restart the primary,** since [a withdrawn request names no file](bugs/a-failed-write-stayed-in-the-cache.md): `TestAKillThatLeavesNoStraysRestartsNoPrimary`.
 - **A reader's write that a kill withdraws** is not noticed as tampering. [A primary's is](bugs/a-failed-write-stayed-in-the-cache.md).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
@@ -95,6 +109,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 [Floods that remain](bugs/floods-that-remain.md) and [leaks that remain](bugs/leaks-that-remain.md) say what was tried for those that have a test.
 
+- **A file with `trusted:` believes a revoked node:** `TestAFileStopsTrustingANodeOnceThatIsRevoked`. To try: also ask its other nodes who is revoked. That would not help a file that lists no other.
+- **A stream outlasts the deploy that gives up its gateway's site:** `TestAStreamEndsAtASiteThatADeployGivesUp`. [The gateway looks only as a request begins](sites-at-the-gateway.md). To try: end a service's streams when its `sites` change.
 - **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. It takes [some hundreds](bugs/a-few-addresses-filled-a-queue-or-a-ledger.md): `TestManyAddressesCannotFillTheQueue`.
   Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
 - **With readers, long polls at ever new paths can still fill a reader and restart it,** once in five minutes from each public address and without limit from a private one ([more](bugs/one-clients-long-polls-kept-a-reader-restarting.md)). Other reads there then wait for about a second and go to the primary, or are refused: `TestABurstOfLongPollsLeavesAReaderRoomForOthers`.

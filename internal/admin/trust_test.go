@@ -201,3 +201,24 @@ func TestACommandThatLosesMostNodesHalfWayDoesNotSayThatItWasNotSent(t *testing.
 		t.Errorf("after %d calls: %v", told.Load(), err)
 	}
 }
+
+// The line dates from when the cluster had one node. The file also lists the later ones, which know of the revocation.
+func TestAFileStopsTrustingANodeOnceThatIsRevoked(t *testing.T) {
+	if testkit.KnownBug(t, "a revoked machine was sent") {
+		return
+	}
+	f := start(t)
+	var told atomic.Int32
+	f.revokedThief()
+	stolen := credentials.Endpoint{Node: "stolen", Address: f.agreeable("stolen", &told)}
+	client := admin.NewClient(credentials.ClientConfig{
+		Endpoints: append(f.Config.Endpoints, stolen), Trusted: []id.Node{"stolen"}, CA: f.Config.CA, Token: f.Config.Token,
+	})
+	defer client.Close()
+	for command, give := range commandsWithSecrets(t.Context()) {
+		_ = give(client) // Only the count matters.
+		if told.Swap(0) > 0 {
+			t.Errorf("a revoked machine was sent `%s`", command)
+		}
+	}
+}

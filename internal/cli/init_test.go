@@ -96,6 +96,22 @@ func TestInitListsNoCacheThatOnlyTheBaseSystemUses(t *testing.T) {
 	}
 }
 
+func TestInitListsNoScratchWhereAFileOfTheImagePutsData(t *testing.T) {
+	if testkit.KnownBug(t, "the data would be scratch") {
+		return
+	}
+	sh := newShell(t)
+	var files bytes.Buffer
+	settings := fstest.MapFS{"etc/kafka.conf": {Data: []byte("log.dirs=/var/log/kafka\n")}}
+	testkit.Check(t, tar.NewWriter(&files).AddFS(settings))
+	built := testkit.Must(mutate.AppendLayers(empty.Image, static.NewLayer(files.Bytes(), types.DockerUncompressedLayer)))
+	testkit.Check(t, tarball.WriteToFile(sh.path("kafka.tar"), name.MustParseReference("kafka"), built))
+	text := sh.run("init $DIR/kafka.tar -o - --port 80 -- /kafka /etc/kafka.conf", exitOK)
+	if testkit.Must(spec.Parse("", []byte(text))).Container("").IsScratch("/var/log/kafka") {
+		t.Errorf("the data would be scratch:\n%s", text)
+	}
+}
+
 func TestNoRepeatedFlagIsDropped(t *testing.T) {
 	sh := newShell(t)
 	sh.writeImage("shop.tar", []string{"/shop"}, []string{"80/tcp"}, nil)

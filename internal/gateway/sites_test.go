@@ -1,12 +1,17 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -48,4 +53,34 @@ func TestAGatewayAbroadRefusesOnlyWhatANewConnectionWouldKeepFromIt(t *testing.T
 			})
 		})
 	}
+}
+
+func TestAStreamEndsAtASiteThatADeployGivesUp(t *testing.T) {
+	if testkit.KnownBug(t, "the stream still passes through") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t, func(cfg *Config) { cfg.Site, cfg.PassesOn = "d", func(string) bool { return true } })
+		w.redeploy("sites: [a, b, c, d]")
+		app := newAppEnd()
+		w.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+			return &exchange.Answer{Status: http.StatusOK, Stream: app}, nil
+		})
+		r, ended := request("GET", "/", ""), make(chan struct{})
+		r.TLS = &tls.ConnectionState{ServerName: r.Host}
+		go func() {
+			defer close(ended)
+			w.ServeHTTP(httptest.NewRecorder(), r)
+		}()
+		testkit.Must(app.send.Write([]byte("first")))
+
+		w.redeploy("sites: [a, b, c]")
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if !notify.Closed(ended) {
+			t.Error("the stream still passes through the site")
+		}
+		testkit.Check(t, app.send.Close())
+		<-ended
+	})
 }

@@ -9,6 +9,7 @@
 | A new image left a SQLite file in `/tmp` or a store's `000003.log` behind, without a word. So it did all of `/tmp` for a spec with no `state`. | Only names were judged. | SQLite's mark and a binary log hold up a deploy. Without a `state`, so does any file in a directory named like `tmp` or `logs`, outside `/var/log`. |
 | `export` left out a layer that had only files named like logs. | The same. | Only `/var/log`, bytecode, pid and lock files count for nothing. |
 | An app with no `state` that changes the mode of an unlinked file counted as busy. | The file was judged by the name that it once had. | A file without a name counts as memory. |
+| A write that changed only litter and then sent a 401 could run again under its key. | The primary counted no change to litter. | It counts those apart, for this purpose alone. So an app that logs outside `scratch` gives 422 to a client that keeps its key after a challenge. |
 
 **Not chosen.** Telling from a copy's access time whether a live reader has read its own log. That misses a size from `stat`, and a mapping.
 
@@ -20,7 +21,6 @@ One read's temporary file can spoil another's answer, which is then refused. `sc
 - With a `state`, a reader still answers after it has added to a file that is named like a log, and those lines are lost.
 - With a `state`, a text log or a plain file in `/tmp` still stays behind at a new image with no refusal.
 - A socket outside `/run` outlasts a crash, as in Docker. An app that binds it without removing it first did not start again.
-- By reading: the primary counts no change to litter. So a write that changes only litter and then sends a 401 counts as having had no effect.
 
 **Tests.** `TestAReadersOwnCopyOfALogDoesNotHideThePrimarys`, `TestAReaderDoesNotAnswerOnceItHasChangedAFileOfItsRoot`, `TestDataUnderALittersNameHoldsUpANewImage`,
-`TestAnExportLeavesOutLayersThatHaveOnlyTraces`, `TestAFileWithoutANameIsNoChange`.
+`TestAnExportLeavesOutLayersThatHaveOnlyTraces`, `TestAFileWithoutANameIsNoChange`, `TestThePrimaryCountsItsChangesToLitterApart`, `TestAClientThatAnswersAChallengeMayKeepItsKey`.

@@ -55,6 +55,8 @@ const (
 	storePath, sizePath = "/store", "/size"
 	// linksPath makes as many long symbolic links as it may, up to 16 MiB, and answers with the MiB that it made.
 	linksPath = "/links"
+	// hangEnv has each of its slow starts run out of time.
+	hangEnv = "HANG"
 	// dumpEnv is how many KiB the app saves in the file "dump" in its stop_grace, unless its mount is held.
 	dumpEnv = "DUMP_KIB"
 	// numberDumpsEnv gives each dump a name of its own.
@@ -141,7 +143,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
 	started.numbersDumps = launcher.Spec.Env[numberDumpsEnv] != ""
 	started.consumes, started.lostSaves = launcher.Spec.Env[consumeEnv] != "", &p.lostSaves
-	started.hangs = launcher.Primary && p.hungStarts.Add(-1) >= 0
+	started.hangs = launcher.Primary && p.hungStarts.Add(-1) >= 0 || launcher.Spec.Env[hangEnv] != ""
 	if launcher.Primary && launcher.Spec.Env[callEnv] != "" {
 		started.findGate = launcher.FindGate
 	}

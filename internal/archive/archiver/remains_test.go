@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func (r *rig) storeRemains(committed id.Index) error {
@@ -51,4 +52,18 @@ func TestAQuarantinedLogThatDoesNotLeadOnFromTheArchiveAddsNothing(t *testing.T)
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestTheWritesOfAReleaseFromDuringAnOutageAreArchivedFromQuarantine(t *testing.T) {
+	if testkit.KnownBug(t, "the archive lacks their release") {
+		return
+	}
+	r := newRig(t)
+	a := r.lead()
+	r.shipped(a)
+	r.unshipped(1)
+	deployed := r.deploy(r.current().Spec.Archive)
+	r.crash(a)
+	r.must(r.storeRemains(r.last))
+	r.expect(deployed)
 }

@@ -102,3 +102,19 @@ func TestANewDiskDoesNotVouchForARestartedCatalog(t *testing.T) {
 	}
 	deploy(t, a, declare("till"))
 }
+
+func TestARestartedCatalogTakesADeployWhileOneOfTwoNodesIsDown(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the roll call stops a deploy") {
+		return
+	}
+	cluster, config, _, _ := pair(t)
+	cluster.Stop(0)
+	cluster.Start(0)
+	a, _ := follow(t, config)
+	_, err := a.Create(t.Context(), "acme", declare("till"), "", "a")
+	if errors.Is(err, catalog.ErrSealed) {
+		t.Fatal("the roll call stops a deploy")
+	}
+	check(t, err)
+}

@@ -138,3 +138,23 @@ func TestThePrimaryCountsItsChangesToLitterApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderDoesNotAnswerOnceItHasAddedToALog(t *testing.T) {
+	if testkit.KnownBug(t, "want a refusal") {
+		return
+	}
+	eachKindWithLayers(t, spec.Paths{"/data"}, nil, func(g *rig, _ spec.Readers) {
+		g.wantInTheEnd("/file/audit.log", g.change(http.MethodPut, "/audit.log", "1"), "1")
+		g.wantRefusal("/mark/audit.log", 0, patience)
+	})
+}
+
+func TestALiveReaderDoesNotAnswerOnceItHasStoredIntoLitterOfItsStart(t *testing.T) {
+	if testkit.KnownBug(t, "want a refusal") {
+		return
+	}
+	layered := func(s *spec.Spec) { s.Layered = true }
+	g := newRigWith(t, imageOf(t, drawer), spec.ReadersLive, layered, "SETTINGS=/tmp/counters")
+	g.wantInTheEnd("/file/tmp/counters", 0, "settings")
+	g.wantRefusal("/store/tmp/counters", 0, patience)
+}

@@ -356,3 +356,38 @@ func TestACopyHasTheTimesOfADirectWriteThatSentNothing(t *testing.T) {
 	})
 	p.commitAndCompare()
 }
+
+func TestAKillThatLeavesNoStraysRestartsNoPrimary(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the primary must restart") {
+		return
+	}
+	const sizeBytes, kills = 8 << 10, 300
+	p, r := startWithSetIDFile(t, Options{}, 0o4666, sizeBytes), newRand(t)
+	p.must(call{Op: "write", Len: sizeBytes, Seed: 1}) // This exposes the file for as long as it is open.
+	p.must(create(1, "other"), call{Op: "chmod", Path: "other", Mode: 0o666})
+	for range kills {
+		p.commit()
+		p.must(call{Op: "evict"})
+		p.killInQueue(r, call{Op: "open", Path: "other", Flags: os.O_RDWR}, call{Op: "ftruncate", Len: 1})
+		if !p.cutAfterKill() {
+			t.Fatal("the primary must restart, though the killed process never opened the set-ID file")
+		}
+	}
+}
+
+// The kernel sends a direct write through the cache if a store keeps it from dropping a page. This checks the exposure,
+// and does not stage that race.
+func TestAFileThatIsWrittenDirectlyAndThroughAMappingNeedsProofAfterAKill(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "would go without proof") {
+		return
+	}
+	const sizeBytes = 16 << 10
+	p := startWithSetIDFile(t, Options{}, 0o666, sizeBytes)
+	p.must(call{Op: "mmap"}, call{Op: "open", Slot: 1, Path: "f", Flags: os.O_RDWR | unix.O_DIRECT})
+	p.must(call{Op: "store", Text: "x"}, call{Op: "writeMany", Slot: 1, Len: sizeBytes, Flags: 1, Seed: 1})
+	if len(p.fs.exposures.list()) == 0 {
+		t.Error("a kill would go without proof")
+	}
+}
