@@ -195,12 +195,12 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **A stall of the primary's disk seems to reach clients in full.** On that day the writes' p99 was 655 ms at 1,540 s, with no event in any log. The primary lost only 2% to its host, but waited for I/O for 9% of the time, against the usual 2%.
   Its near voter was calm. The 257 ms of the next stretch were a planned move over 170 ms.
 - An app that was started early keeps its memory after its service has gone to sleep, until the standby's lease of 150 s ends.
-- An app with sidecars, `scratch` or several state directories is [not started early](early-start.md).
+- An app with sidecars, `scratch` inside its state, or several state directories is [not started early](early-start.md).
 - **A clean stop fails clients (P54) if what the app saves as it stops takes longer than they wait to reach the next primary:** `TestACleanStopFailsNoClientThoughADumpCrossesNarrowLinks`. [No primary may start without it](bugs/a-stop-sent-a-dump-many-times.md).
 - **Losing the leader too, as a vote passes within a lost site, stops the service:** `TestWritesGoOnIfTheLeaderIsLostTooAsAVotePasses`. To try: [let the other sites elect](passing-votes.md).
   The two votes can also stay until the catalog returns, if a new primary knows of too old a record to take either away, or the one that could go is a primary that cannot hand over. `status` then says that the service is not redundant.
 - **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches the imported files that its app opens, so with no readers its successor is
-  warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for a service with `scratch` or several directories, whose failover must also create the containers.
+  warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for a service with `scratch` inside its state, or several directories, whose failover must also create the containers.
   Its gain at 8 GiB has been measured in one run, and not in turn with ee1446f.
 - A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
   then wait for distant voters. To try: hold the floor back during a move.
@@ -276,7 +276,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - A database is known [only by its port](bugs/a-proxy-called-from-the-loopback.md).
 - `check` tries `early_start` for a bounded time.
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
-- Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.
+- Each release stores all of a service's images again. Sidecars have no secrets of their own.
 - Two containers of a service cannot listen on one port, so `init --compose` [refuses such a file](compose.md#what-is-left). The converter was never run against a registry.
 - **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. It was tested only on the hybrid of cgroup v1 and v2.
 
@@ -289,9 +289,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   ([readers.md](readers.md#a-client-that-outruns-its-snapshot)). An app whose reads write a log or a counter under `state` gets no use from readers unless that is in `scratch`.
   The allowance was not measured on real apps.
 - Writes that overlap and each take over a second still stop readers. The primary then answers their reads.
-- `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
+- `driftwell check` tests nothing behind a login whose session is kept in memory or in `scratch`. It could log in again at each fresh process.
   It takes recovery that shows, but changes no file, for lost data: an app that keeps half of a write in memory gives the same answers and the same files.
-  Without samples it turns `readers: live` down if no guessed read, nor `health`, shows stored data, since an app with a cache looks the same. Its report says that it may be either.
 
 ## Leads
 
@@ -326,7 +325,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - No test shows that a leader has a quorum confirm [a `move` that has nothing to do](bugs/a-move-succeeded-with-the-primary-elsewhere.md).
 - A machine has room for the kernel's programs of at most 64 nodes. Beyond that, as beside other clusters, some tests of killed workers are skipped, and `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF` can fail.
 - **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
-- **The product has about 83,600 lines, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
+- **The product had grown to about 83,600 lines by 0.4.0, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
   To try: streams without gRPC, which `peer` uses for nothing else. That needs a new version of the peer protocol, and has not been timed.
 - The decisions of `rollout` and of the permits are not in pure code, so the simulation does not reach them.
 - Three old names remain because formats hold them: the directory `spares` has the retained copies, and `replica.book` and `Book` are the release history between nodes.
