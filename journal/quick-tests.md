@@ -43,3 +43,36 @@ Starved runs did find real bugs, so they are still worth making by hand: `make -
 
 `TestANodeThatMissedManyDeploysFollowsAgainAfterFewRoundTrips` failed in 14 of 40 runs at 60fc4d91, with sixteen at once under the race detector. Its counter took each
 interleaving of 64 parallel calls for a round trip. Its relay now delivers answers in waves, as a long link would. The limit is the same.
+
+## One pool
+
+Taking turns, `make test` took 41 minutes on 32 cores. Most of that was waiting: eleven clusters ran at once, and most used under one core each.
+
+**What was chosen.** [test/suite](../test/suite) runs each cluster test as a process of its own, and each other package as one. It records each job's time, cores and
+nodes, starts the longest first, and reserves cores for it. The simulations have virtual clocks, so they run at idle priority on what is left. Each program is built once.
+A pool inside `rig.Up` was the other way. It was not built: a test with two clusters would wait for itself, and an expected failure runs in a second process.
+
+**What the whole takes,** from one recorded run on 32 cores of an AMD EPYC, whose host withheld up to 12% of their time once the tests had begun:
+
+| | Jobs | Their seconds | Core-seconds |
+|---|---|---|---|
+| `e2e` | 390 | 9,426 | 12,353 |
+| `unit`, in real time | 136 | 4,223 | 6,499 |
+| `unit`, on virtual clocks | 410 | 12,220 | 7,625 |
+| `upgrade` | 29 | 1,548 | 2,273 |
+| The other four | 306 | 1,382 | 1,299 |
+
+That is 15.6 minutes of all 32 cores, before any build. The run took 22 min 12 s, and every job passed. It had costs for only a quarter of its jobs, so the longest, `state/capture`, began after 12 minutes.
+
+**Wrong guesses.**
+
+- A cluster test was expected to use 0.4 cores. Over all of `e2e` it is 1.3. Tests under load and tests with three clusters make the difference.
+- Kernel time was 25 to 42% of the machine, and the nodes' BPF programs were the suspects, since every node's programs run for every socket. A profile put their largest entries under 1% each.
+  The two largest of all were wake-ups and context switches, at about 5% each.
+- Reserving twice a job's mean use would, by the recorded costs, take 22.5 minutes by itself. The recorded run had in effect reserved about 1.75 times, so the factor is now 1.6.
+
+**The next limit is nodes.** A tracepoint takes 64 programs, so the pool runs at most 58 nodes at once, and the recorded node-seconds come to 15.3 minutes at that. Nodes on one machine could share
+one set of those programs, which 70 sites on one machine will need too.
+
+**One limit changed.** The in-process tests end a child process whose virtual clock has stopped. At idle priority one sound test took 297 s of the 300 s allowed, and on a crowded machine it ran out of them.
+That watchdog now allows 15 minutes. No virtual time, seed or load changed.

@@ -90,3 +90,10 @@ cached record (`catalog.MigrateCache`), which costs nothing once the catalog ans
 builds of the old programs. Its longest test took 174 s. The rolling upgrade, in which one node goes back and comes forward
 again, failed no request at 600 a second. In `test/promises`, `upgrade-moves` and `upgrade-faults` held from eb61d048, with
 longest stops of 0.3 s and 10.6 s; the second includes a blackout. Each figure is from one run.
+
+## From 0.4.0 on
+
+`Oldest` is 4 and `Newest` is 5, so all 27 rows of version 4 went, with the code that wrote the old forms. The largest piece was a second way to restore in place, which stopped the service first.
+The in-process tests of directories had been restoring that way, and so now try the way that users get. Every decoder stays, and 0.3.0 has joined the releases that `make upgrade` takes through a full stop.
+
+Tests that made old data by holding the version at 3 now edit the stored data instead. Two expected failures went, since they needed a cluster that runs at version 3. A third passes with 0.4.0 as the old node.

@@ -35,6 +35,10 @@ var (
 	alone     = flag.Bool("alone", false, "run the first seed in this very process")
 )
 
+// hangTimeout ends a test's process if its virtual clock has stopped. It is real time, and allows for a process that
+// runs at idle priority on a busy machine.
+const hangTimeout = "15m"
+
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(io.Discard, nil))) // the app complains when it is killed
 	os.Exit(m.Run())
@@ -224,7 +228,8 @@ func forEachSeed(t *testing.T, run func(*testing.T, uint64)) {
 	for seed := first; seed < first+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			output, err := exec.Command(os.Args[0], "-test.run", name, "-test.v", "-test.timeout", "5m", "-alone", "-seed", fmt.Sprint(seed)).CombinedOutput()
+			args := []string{"-test.run", name, "-test.v", "-test.timeout", hangTimeout, "-alone", "-seed", fmt.Sprint(seed)}
+			output, err := exec.Command(os.Args[0], args...).CombinedOutput()
 			t.Logf("%s", output)
 			testkit.Check(t, err)
 		})

@@ -268,7 +268,8 @@ func TestAGroupComesToRestAsItsSpecAsksWhateverIsDoneToIt(t *testing.T) {
 	for seed := first; seed < first+*placementSeeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			output, err := exec.Command(os.Args[0], "-test.run", name, "-test.timeout", "5m", "-alone", "-seed", fmt.Sprint(seed)).CombinedOutput()
+			args := []string{"-test.run", name, "-test.timeout", hangTimeout, "-alone", "-seed", fmt.Sprint(seed)}
+			output, err := exec.Command(os.Args[0], args...).CombinedOutput()
 			if err != nil {
 				t.Errorf("%v\n%s", err, output)
 			}

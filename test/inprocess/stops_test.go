@@ -56,7 +56,7 @@ type world struct {
 func inBubble(t *testing.T, test func(*testing.T)) {
 	if !*alone {
 		t.Parallel()
-		args := []string{"-test.run", "^" + t.Name() + "$", "-test.v", "-test.timeout", "5m", "-alone"}
+		args := []string{"-test.run", "^" + t.Name() + "$", "-test.v", "-test.timeout", hangTimeout, "-alone"}
 		flag.Visit(func(f *flag.Flag) {
 			if !strings.HasPrefix(f.Name, "test.") {
 				args = append(args, "-"+f.Name+"="+f.Value.String())

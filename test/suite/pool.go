@@ -15,8 +15,8 @@ const (
 	nodeSlots = 58
 	// slack is how many times its mean use of cores is kept free for a job in real time. Starved of them, a cluster
 	// rightly refuses requests, which many tests count as a failure.
-	slack = 2
-	// leastCores covers the bursts of a job that mostly waits.
+	slack = 1.6
+	// leastCores covers the bursts of a job that mostly waits, and a background job that was starved when recorded.
 	leastCores = 1
 )
 
@@ -88,7 +88,7 @@ func (p *Pool) lacksFor(job *Job) (lacks lack) {
 	var reserved, used float64
 	var slots int
 	for _, other := range p.running {
-		used += other.Cost.Cores
+		used += expectedUse(other)
 		if !other.InBackground {
 			reserved += reservation(other)
 			slots += other.Cost.Nodes
@@ -100,10 +100,17 @@ func (p *Pool) lacksFor(job *Job) (lacks lack) {
 	if slots > 0 && slots+job.Cost.Nodes > nodeSlots {
 		lacks |= lacksSlots
 	}
-	if used > 0 && used+job.Cost.Cores > p.Cores {
+	if used > 0 && used+expectedUse(job) > p.Cores {
 		lacks |= lacksSpareCores
 	}
 	return lacks & needsOf(job)
 }
 
 func reservation(job *Job) float64 { return max(leastCores, slack*job.Cost.Cores) }
+
+func expectedUse(job *Job) float64 {
+	if job.InBackground {
+		return max(leastCores, job.Cost.Cores)
+	}
+	return job.Cost.Cores
+}

@@ -51,7 +51,7 @@ func TestAJobPassesALongerOneOnlyIfItTakesNothingFromIt(t *testing.T) {
 		&Job{Name: "first", Cost: Cost{Seconds: 9, Nodes: 40}},
 		&Job{Name: "large cluster", Cost: Cost{Seconds: 8, Nodes: 40}},
 		&Job{Name: "package", Cost: Cost{Seconds: 6}},
-		&Job{Name: "busy package", Cost: Cost{Seconds: 5, Cores: 16}},
+		&Job{Name: "busy package", Cost: Cost{Seconds: 5, Cores: 32}},
 		&Job{Name: "short package", Cost: Cost{Seconds: 4}},
 		&Job{Name: "simulation", Cost: Cost{Seconds: 3, Cores: 32}, InBackground: true},
 	)
