@@ -6,7 +6,7 @@
 |---|---|---|
 | An app opened `/events.log` at its start, appended to it in a write, and served it. A live reader gave a linearizable read the empty file, beside the newer `state`. | To open a file for writing gives a live reader its own copy. A change to the primary's log did not replace the reader. | It does now. Only bytecode and the JVM's counters are excepted. |
 | A reader answered a read that had saved `/tmp/session`, or bytes in a `.lock` file. | Any change under a litter's name was excused. | After its start, a reader's temporary files must be gone when it answers, and its new lock files empty. |
-| A new image left a SQLite file in `/tmp` or a store's `000003.log` behind, without a word. So it did all of `/tmp` for a spec with no `state`. | Only names were judged. | SQLite's mark and a binary log hold up a deploy. Without a `state`, so does any file in a directory named like `tmp` or `logs`, outside `/var/log`. |
+| A new image left a SQLite file in `/tmp` or a store's `000003.log` behind, without a word. So it did all of `/tmp` for a spec with no `state`. | Only names were judged. | A binary log or a binary file of whole pages holds up a deploy. A first cure went by SQLite's mark, and so missed bbolt and LMDB. Without a `state`, so does any file in a directory named like `tmp` or `logs`, outside `/var/log`. |
 | `export` left out a layer that had only files named like logs. | The same. | Only `/var/log`, bytecode, pid and lock files count for nothing. |
 | An app with no `state` that changes the mode of an unlinked file counted as busy. | The file was judged by the name that it once had. | A file without a name counts as memory. |
 | A write that changed only litter and then sent a 401 could run again under its key. | The primary counted no change to litter. | It counts those apart, for this purpose alone. So an app that logs outside `scratch` gives 422 to a client that keeps its key after a challenge. |

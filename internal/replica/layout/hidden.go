@@ -75,7 +75,7 @@ func (s *hiddenSearch) isStore(file layers.File, attr volume.Attr) bool {
 	}
 	head := make([]byte, min(attr.Size, volume.BlockSize))
 	n, err := s.view.ReadAt(attr.Inode, head, 0)
-	return n == 0 && err != nil || layers.IsStore(file.Path, head[:n])
+	return n == 0 && err != nil || layers.IsStore(file.Path, attr.Size, head[:n])
 }
 
 // mountPoints returns where a container has state, once its image's links are followed.

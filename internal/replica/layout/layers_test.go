@@ -18,7 +18,9 @@ import (
 
 const oldUpper = layers.Dir + "/_app/old/upper/"
 
-var storeBytes = map[string]string{"app.db": "SQLite format 3\x00", "000003.log": "\x9c\x12\x00\x01key"}
+var storeBytes = map[string]string{
+	"app.db": strings.Repeat("\x00page of", 512), "000003.log": "\x9c\x12\x00\x01key", "photo.tmp": "\x89PNG\x00",
+}
 
 // put makes files whose bytes are their names or storeBytes, and a whiteout for each name that ends with "!".
 func put(t *testing.T, view *volume.View, names ...string) {
@@ -80,12 +82,13 @@ func TestWhatAReleaseMovesIntoStateAndWhatItWouldHide(t *testing.T) {
 
 func TestDataUnderALittersNameHoldsUpANewImage(t *testing.T) {
 	var layer []string
-	for name := range strings.FieldsSeq("app.log db/000003.log root/.cache/app.db tmp/a tmp/app.db var/log/000003.log") {
+	for name := range strings.FieldsSeq("app.log db/000003.log root/.cache/app.db tmp/a tmp/app.db tmp/photo.tmp " +
+		"var/log/000003.log") {
 		layer = append(layer, oldUpper+name)
 	}
 	for spec, want := range map[string]string{
 		"state: /srv": "[/db/000003.log /tmp/app.db]",
-		"":            "[/app.log /db/000003.log /tmp/a /tmp/app.db]",
+		"":            "[/app.log /db/000003.log /tmp/a /tmp/app.db /tmp/photo.tmp]",
 	} {
 		if _, hidden := changed(t, spec, spec, "new", layer...); hidden != want {
 			t.Errorf("with %q, %s is hidden; want %s", spec, hidden, want)

@@ -34,14 +34,17 @@ func IsTrace(path string) bool {
 // NamedLikeLog reports whether a file's name says that it is a log. Many stores name their write-ahead logs so too.
 func NamedLikeLog(path string) bool { return logName.MatchString(path) }
 
-// IsStore reports whether the first bytes of a file show that it holds data, though it is named like litter.
-// SQLite marks its files, and a write-ahead log is binary where other logs are text.
-func IsStore(path string, head []byte) bool {
+// leastPageBytes divides the size of any store that is made of pages.
+const leastPageBytes = 512
+
+// IsStore reports whether a file's size and first bytes suggest that it holds data, though it is named like litter.
+// A database is binary and made of whole pages, and a write-ahead log is binary where other logs are text.
+func IsStore(path string, sizeBytes int64, head []byte) bool {
 	if IsTrace(path) || cache.MatchString(path) {
 		return false
 	}
-	isBinaryLog := NamedLikeLog(path) && bytes.IndexByte(head, 0) >= 0
-	return isBinaryLog || bytes.HasPrefix(head, []byte("SQLite format 3\x00"))
+	isBinary, isPaged := bytes.IndexByte(head, 0) >= 0, sizeBytes%leastPageBytes == 0
+	return isBinary && (isPaged || NamedLikeLog(path))
 }
 
 // Litter goes by the usual names of files that hold no data. Its methods take absolute paths in a container.
