@@ -38,11 +38,13 @@ Nothing of these is cached or stored there.
 - That gateway cannot see where a request ends, so even a clean stop resets the connections that it carries. If it reaches no gateway within `sites`, the client gets a reset before the handshake, and no 503.
 - Each such connection counts as nine at both nodes, for the link's window, and takes two descriptors at the second.
 - Every ClientHello is parsed twice.
-- A stream that was open at a site when a deploy gave that up goes on until it ends.
+- Each stream under TLS has a goroutine that looks every 5 s whether its site has been given up, and ends it if a new connection would be passed on.
+  A download is not resumed there, and a gRPC call is not waited for. The same check for `expose: tls` has no test.
 - If no gateway within `sites` is healthy, DNS fails the query.
 - Giving up a site takes as long as moving its members, and exits 4 while any node is down. Each later deploy of a service with `sites` asks for its status once.
 
 Nothing here was timed.
 
-**Tests.** `TestAGatewayOutsideAServicesSitesPassesItsTLSOnUnread`, `TestAConnectionThatIsPassedOnKeepsItsClientAndHowItEnds`, `TestAGatewayAbroadRefusesOnlyWhatANewConnectionWouldKeepFromIt`,
+**Tests.** `TestAStreamEndsAtASiteThatADeployGivesUp`,
+`TestAGatewayOutsideAServicesSitesPassesItsTLSOnUnread`, `TestAConnectionThatIsPassedOnKeepsItsClientAndHowItEnds`, `TestAGatewayAbroadRefusesOnlyWhatANewConnectionWouldKeepFromIt`,
 `TestOnlyGatewaysWithinAServicesSitesAreNamed`, `TestADeployReturnsOnlyOnceMembersHaveLeftTheSitesThatItGivesUp`, `TestADeployNamesTheNodesThatMayStillServeThePublic`.

@@ -93,6 +93,7 @@ func (g *Gateway) serveCall(v *clientRequest) *problem {
 	ctx, cancel := context.WithCancel(context.WithValue(v.r.Context(), openerKey{}, v.opener(req)))
 	defer cancel()
 	defer context.AfterFunc(g.streamsOf(v.r), func() { time.AfterFunc(closeGrace, cancel) })()
+	defer v.afterLeavingSite(cancel)()
 	_ = http.NewResponseController(v.w).SetReadDeadline(time.Time{}) // A client may be silent for as long as it likes.
 
 	admitted, p := v.admit(req)

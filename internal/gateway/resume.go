@@ -83,6 +83,7 @@ func (v *clientRequest) resume(sent *sentPart, first *exchange.Answer) error {
 		return errOtherDownload
 	}
 	defer context.AfterFunc(v.r.Context(), again.Close)()
+	defer v.afterLeavingSite(again.Close)()
 	body := again.Body.NewReader()
 	if again.Stream != nil {
 		body = again.Stream
@@ -94,10 +95,10 @@ func (v *clientRequest) resume(sent *sentPart, first *exchange.Answer) error {
 	return copyRest(sent, body, max(statedLength(first)-sent.bytes, 0))
 }
 
-// readAgain returns nil if the read fails, or meets a release whose spec may call it a write.
+// readAgain returns nil if the read fails, meets a release whose spec may call it a write, or has lost its site.
 func (v *clientRequest) readAgain() *exchange.Answer {
 	req, p := v.newRequest(v.svc.Router.Route(v.r))
-	if p != nil || req.Write || v.r.Context().Err() != nil {
+	if p != nil || req.Write || v.r.Context().Err() != nil || v.hasLeftSite() {
 		return nil
 	}
 	admitted, p := v.admit(req)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -56,9 +57,6 @@ func TestAGatewayAbroadRefusesOnlyWhatANewConnectionWouldKeepFromIt(t *testing.T
 }
 
 func TestAStreamEndsAtASiteThatADeployGivesUp(t *testing.T) {
-	if testkit.KnownBug(t, "the stream still passes through") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t, func(cfg *Config) { cfg.Site, cfg.PassesOn = "d", func(string) bool { return true } })
 		w.redeploy("sites: [a, b, c, d]")
@@ -70,9 +68,19 @@ func TestAStreamEndsAtASiteThatADeployGivesUp(t *testing.T) {
 		r.TLS = &tls.ConnectionState{ServerName: r.Host}
 		go func() {
 			defer close(ended)
+			defer func() {
+				cause, _ := recover().(error)
+				if !errors.Is(cause, http.ErrAbortHandler) {
+					t.Errorf("the client cannot tell that the stream was cut short: %v", cause)
+				}
+			}()
 			w.ServeHTTP(httptest.NewRecorder(), r)
 		}()
 		testkit.Must(app.send.Write([]byte("first")))
+		time.Sleep(time.Minute)
+		if notify.Closed(ended) {
+			t.Error("the stream has ended within the service's sites")
+		}
 
 		w.redeploy("sites: [a, b, c]")
 		time.Sleep(time.Minute)

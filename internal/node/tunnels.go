@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/node/port"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/tunnel"
@@ -113,11 +114,19 @@ func (n *node) servePublicPorts(ctx context.Context, limited net.Listener) {
 	ports.Run(ctx)
 }
 
+// serveTLSPort resets the connection if the service leaves this site, so that the client makes one that is passed on.
+func (n *node) serveTLSPort(ctx context.Context, conn *tls.Conn, host string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer notify.When(gateway.SiteCheckInterval, func() bool { return n.passesOn(host) }, cancel)()
+	n.servePublic(ctx, conn, n.directory().tlsPortAt(host))
+}
+
 // divertTLS takes the connections for `expose: tls` from those of a server for HTTPS.
 func (n *node) divertTLS(ctx context.Context, server *http.Server, limited net.Listener) net.Listener {
 	diverter := port.Divert(limited, server.TLSConfig.Clone(), port.Diversion{
 		HandshakeTimeout: server.ReadHeaderTimeout, Wants: n.directory().hasTLSPort,
-		Serve:    func(conn *tls.Conn, host string) { n.servePublic(ctx, conn, n.directory().tlsPortAt(host)) },
+		Serve:    func(conn *tls.Conn, host string) { n.serveTLSPort(ctx, conn, host) },
 		PassesOn: n.passesOn,
 		PassOn:   func(conn stream.Conn, host string, client netip.AddrPort) { n.passOn(ctx, conn, host, client) },
 	})
