@@ -100,7 +100,7 @@ func (c *Client) surveyRevocations(ctx context.Context, needsMost bool) error {
 	if time.Since(c.surveyed) < surveyLifetime && (!needsMost || areMost(c.heard, endpoints, known.revoked)) {
 		return nil
 	}
-	heard, news, err := known.survey(ctx, endpoints, needsMost)
+	heard, news, err := c.surveyAll(ctx, known, needsMost)
 	if err != nil {
 		return err
 	}
@@ -119,6 +119,18 @@ func (c *Client) surveyRevocations(ctx context.Context, needsMost bool) error {
 	}
 	c.wasVouched = c.wasVouched || needsMost
 	return nil
+}
+
+// surveyAll also asks the nodes that the user has not named to trust, since they may know that a trusted one is
+// revoked. That takes no trust: they are sent no token, and the authority has signed each revocation.
+func (c *Client) surveyAll(ctx context.Context, known *trust, needsMost bool) (heard, news []id.Node, err error) {
+	if len(c.config.Trusted) > 0 {
+		anyNode := c.config
+		anyNode.Trusted, anyNode.Revoked = nil, known.revoked
+		known = newTrust(anyNode)
+		defer known.http.CloseIdleConnections()
+	}
+	return known.survey(ctx, c.config.Endpoints, needsMost)
 }
 
 func unvouched(heard []id.Node, endpoints []credentials.Endpoint, hasBegun bool) error {

@@ -204,15 +204,25 @@ func TestACommandThatLosesMostNodesHalfWayDoesNotSayThatItWasNotSent(t *testing.
 
 // The line dates from when the cluster had one node. The file also lists the later ones, which know of the revocation.
 func TestAFileStopsTrustingANodeOnceThatIsRevoked(t *testing.T) {
+	f := start(t)
+	f.checkTrustEndsWithRevocation(t, f.Config.Endpoints)
+}
+
+func TestAFileOfOneNodeStopsTrustingItOnceThatIsRevoked(t *testing.T) {
 	if testkit.KnownBug(t, "a revoked machine was sent") {
 		return
 	}
-	f := start(t)
+	start(t).checkTrustEndsWithRevocation(t, nil)
+}
+
+// checkTrustEndsWithRevocation uses a file that trusts a revoked machine, and lists others beside it.
+func (f fixture) checkTrustEndsWithRevocation(t *testing.T, others []credentials.Endpoint) {
+	t.Helper()
 	var told atomic.Int32
 	f.revokedThief()
 	stolen := credentials.Endpoint{Node: "stolen", Address: f.agreeable("stolen", &told)}
 	client := admin.NewClient(credentials.ClientConfig{
-		Endpoints: append(f.Config.Endpoints, stolen), Trusted: []id.Node{"stolen"}, CA: f.Config.CA, Token: f.Config.Token,
+		Endpoints: append(others, stolen), Trusted: []id.Node{"stolen"}, CA: f.Config.CA, Token: f.Config.Token,
 	})
 	defer client.Close()
 	for command, give := range commandsWithSecrets(t.Context()) {

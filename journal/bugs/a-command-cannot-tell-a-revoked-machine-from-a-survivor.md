@@ -33,6 +33,9 @@ cluster, and for a file of one node, where there is nobody else to ask. A tenant
 A command that runs for over half a minute asks again. If most nodes had gone by then, it said that it "was not sent", though it had been. It now says that it has stopped
 (`TestACommandThatLosesMostNodesHalfWayDoesNotSayThatItWasNotSent`).
 
-**What that leaves.** A file that says `trusted` believes its node after the cluster has grown and revoked it: the bytes that it receives are the same. So does a file of one node beside an authority whose copy did the revoking.
+**A fourth fix.** A file with `trusted` refused the handshake of every other node, so it never heard that its own was revoked. The survey now asks them all. It sends no token, and believes only what the authority has signed
+(`TestAFileStopsTrustingANodeOnceThatIsRevoked`). That costs one more handshake with the trusted node. The same test still fails with a file that lists no other node (`TestAFileOfOneNodeStopsTrustingItOnceThatIsRevoked`).
+
+**What that leaves.** A file that says `trusted`, and reaches no other node, believes its node after the cluster has grown and revoked it: the bytes that it receives are the same. So does a file of one node beside an authority whose copy did the revoking.
 
 **What it costs.** One more flag while most nodes are down. Each command opens a connection to every node in its file, and waits for the median one, where it used to wait for the third nearest. That was not timed.

@@ -31,7 +31,7 @@ type ClientConfig struct {
 	Authority string `yaml:"authority,omitempty"`
 	// Revoked nodes are never shown the token, wherever they turn up.
 	Revoked []id.Node `yaml:"revoked,omitempty"`
-	// Trusted, if it names any, are the only nodes that are spoken to. It is the user's word that they are not revoked.
+	// Trusted, if it names any, are the only nodes that get commands. Others are only asked who is revoked.
 	Trusted []id.Node `yaml:"trusted,omitempty"`
 	// Development says that the whole cluster is on this machine, so that its authority has no copy elsewhere.
 	Development bool `yaml:"development,omitempty"`
