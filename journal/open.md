@@ -25,7 +25,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### Specs from `init`
 
 - [A job with no sign of being one](bugs/a-failover-repeated-a-slow-seed.md) looks like a worker: `TestASlowJobThatLooksLikeAWorkerEndsBeforeAnyRequest`.
-- [A setting in a file of the image](bugs/init-made-scratch-of-too-much.md) does not keep a directory out of `scratch`: `TestInitListsNoScratchWhereAFileOfTheImagePutsData`.
+- [A setting in a file of a registry's image](bugs/init-made-scratch-of-too-much.md) does not keep a directory out of `scratch`: `TestInitListsNoScratchWhereAFileOfARegistrysImagePutsData`.
 
 ### Former members
 

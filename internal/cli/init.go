@@ -139,7 +139,7 @@ func errExists(output string) error {
 
 // draft returns the text of a valid spec for the image and command in args.
 func (d starter) draft(cmd *cobra.Command, args []string, output string) (string, error) {
-	declared, err := image.Inspect(cmd.Context(), args[0])
+	declared, err := image.Inspect(cmd.Context(), args[0], args[1:]...)
 	if err != nil {
 		return "", err
 	}

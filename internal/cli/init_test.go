@@ -4,15 +4,18 @@ import (
 	"archive/tar"
 	"bytes"
 	"fmt"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
 
 	"github.com/google/go-containerregistry/pkg/name"
+	"github.com/google/go-containerregistry/pkg/registry"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/static"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"github.com/google/go-containerregistry/pkg/v1/types"
@@ -97,19 +100,48 @@ func TestInitListsNoCacheThatOnlyTheBaseSystemUses(t *testing.T) {
 }
 
 func TestInitListsNoScratchWhereAFileOfTheImagePutsData(t *testing.T) {
+	sh := newShell(t)
+	for _, test := range []struct {
+		file, text string
+		isScratch  bool
+	}{
+		{file: "etc/kafka.conf", text: "log.dirs=/var/log/kafka\n"},
+		{file: "opt/server.xml", text: "<dir>/var/log/kafka</dir>"},
+		{file: "named", text: "dir /var/log/kafka"},
+		{"etc/kafka.conf", "# log.dirs=/var/log/kafka\nlog=/var/log/kafka.log\n", true},
+		{"usr/lib/tmpfiles.d/var.conf", "d /var/log 0755", true},
+	} {
+		built := imageWithFile(t, test.file, test.text)
+		testkit.Check(t, tarball.WriteToFile(sh.path("kafka.tar"), name.MustParseReference("kafka"), built))
+		text := sh.run("init $DIR/kafka.tar -o - --port 80 -- /kafka /named", exitOK)
+		if testkit.Must(spec.Parse("", []byte(text))).Container("").IsScratch("/var/log/kafka") != test.isScratch {
+			t.Errorf("%+v gave:\n%s", test, text)
+		}
+	}
+}
+
+func TestInitListsNoScratchWhereAFileOfARegistrysImagePutsData(t *testing.T) {
 	if testkit.KnownBug(t, "the data would be scratch") {
 		return
 	}
-	sh := newShell(t)
-	var files bytes.Buffer
-	settings := fstest.MapFS{"etc/kafka.conf": {Data: []byte("log.dirs=/var/log/kafka\n")}}
-	testkit.Check(t, tar.NewWriter(&files).AddFS(settings))
-	built := testkit.Must(mutate.AppendLayers(empty.Image, static.NewLayer(files.Bytes(), types.DockerUncompressedLayer)))
-	testkit.Check(t, tarball.WriteToFile(sh.path("kafka.tar"), name.MustParseReference("kafka"), built))
-	text := sh.run("init $DIR/kafka.tar -o - --port 80 -- /kafka /etc/kafka.conf", exitOK)
+	server := httptest.NewServer(registry.New())
+	defer server.Close()
+	ref := server.Listener.Addr().String() + "/kafka"
+	built := imageWithFile(t, "etc/kafka.conf", "log.dirs=/var/log/kafka\n")
+	testkit.Check(t, remote.Write(testkit.Must(name.ParseReference(ref)), built))
+	text := newShell(t).run("init "+ref+" -o - --port 80 -- /kafka /etc/kafka.conf", exitOK)
 	if testkit.Must(spec.Parse("", []byte(text))).Container("").IsScratch("/var/log/kafka") {
 		t.Errorf("the data would be scratch:\n%s", text)
 	}
+}
+
+func imageWithFile(t *testing.T, file, text string) v1.Image {
+	t.Helper()
+	var files bytes.Buffer
+	archive := tar.NewWriter(&files)
+	testkit.Check(t, archive.AddFS(fstest.MapFS{file: {Data: []byte(text)}}))
+	testkit.Check(t, archive.Close())
+	return testkit.Must(mutate.AppendLayers(empty.Image, static.NewLayer(files.Bytes(), types.DockerUncompressedLayer)))
 }
 
 func TestNoRepeatedFlagIsDropped(t *testing.T) {

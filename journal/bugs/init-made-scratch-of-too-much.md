@@ -7,6 +7,9 @@
 
 **Fix:** `init` reads those settings too. For an image on this machine, it lists `/var/cache` only if that has more than the base system's caches.
 
-**What is left:** a setting in a file of the image is not read. An image in a registry, or in a Compose file, still gets `/var/cache`.
+**Later:** it also reads a local image's small files that lie in `/etc`, are named like settings, or are named by its command. It passes over comments, and the base system's own files.
+That costs one more pass over the layers, which was not timed. A needless match only leaves a directory replicated.
 
-**Tests:** `TestADirectoryThatMayHoldDataIsNotScratch`, `TestInitListsNoCacheThatOnlyTheBaseSystemUses`.
+**What is left:** the files of an image in a registry are not read, since `init` would have to fetch every layer. Nor is a path that is compiled in, or put together from parts. An image in a registry, or in a Compose file, still gets `/var/cache`.
+
+**Tests:** `TestInitListsNoScratchWhereAFileOfTheImagePutsData`, `TestADirectoryThatMayHoldDataIsNotScratch`, `TestInitListsNoCacheThatOnlyTheBaseSystemUses`.

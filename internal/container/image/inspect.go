@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/driftwell/driftwell/internal/disk"
 )
 
 // Declared is what an image's author says about running it.
@@ -28,14 +30,18 @@ type Declared struct {
 	WorkingDir string
 	// HealthCheck begins with CMD, CMD-SHELL or NONE, unless it is empty.
 	HealthCheck []string
+	// PathsInFiles are those under /var that its files of settings name. Only a local image has them read.
+	PathsInFiles []string
 }
 
 // Settings returns the texts that may tell the image's program where to keep its data.
-func (d Declared) Settings() []string { return append(slices.Concat(d.Command, d.Env), d.WorkingDir) }
+func (d Declared) Settings() []string {
+	return append(slices.Concat(d.Command, d.Env, d.PathsInFiles), d.WorkingDir)
+}
 
 // Inspect reads the configuration of an image that [Pack] could read. It fetches
-// no layers from a registry.
-func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
+// no layers from a registry. A command that is to replace the image's may name further files of settings.
+func Inspect(ctx context.Context, ref string, command ...string) (declared Declared, err error) {
 	err = withImage(ctx, ref, runtime.GOARCH, func(img v1.Image) error {
 		file, err := img.ConfigFile()
 		if err != nil {
@@ -53,7 +59,10 @@ func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
 			}
 		}
 		slices.Sort(declared.Ports)
-		return nil
+		if disk.Exists(ref) {
+			declared.PathsInFiles, err = pathsInSettings(ctx, img, slices.Concat(declared.Command, command))
+		}
+		return err
 	})
 	return declared, err
 }

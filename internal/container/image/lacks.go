@@ -20,8 +20,10 @@ func Lacks(ctx context.Context, ref string, matches func(name string) bool) (lac
 	}
 	_ = withImage(ctx, ref, runtime.GOARCH, func(img v1.Image) error { // After an error it is not known.
 		all, err := img.Layers()
+		isNamed := func(entry *tar.Header, _ io.Reader) (bool, error) { return matches(path.Join("/", entry.Name)), nil }
 		for _, layer := range all {
-			if found, err := layerHas(ctx, layer, matches); found || err != nil {
+			found, err := layerHas(ctx, layer, isNamed)
+			if found || err != nil {
 				return err
 			}
 		}
@@ -31,7 +33,7 @@ func Lacks(ctx context.Context, ref string, matches func(name string) bool) (lac
 	return lacks
 }
 
-func layerHas(ctx context.Context, layer v1.Layer, matches func(name string) bool) (bool, error) {
+func layerHas(ctx context.Context, layer v1.Layer, matches func(*tar.Header, io.Reader) (bool, error)) (bool, error) {
 	content, err := layer.Uncompressed()
 	if err != nil {
 		return false, err
@@ -48,8 +50,9 @@ func layerHas(ctx context.Context, layer v1.Layer, matches func(name string) boo
 		} else if err != nil {
 			return false, err
 		}
-		if matches(path.Join("/", entry.Name)) {
-			return true, nil
+		found, err := matches(entry, entries)
+		if found || err != nil {
+			return found, err
 		}
 	}
 	return false, ctx.Err()
