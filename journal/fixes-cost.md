@@ -217,3 +217,83 @@ The first run of 86fb9a08 was far slower. Its host withheld the processors for 9
 The other two show no clear cost, but two runs cannot rule one out. In every run the worst p99 is over 200 ms, far from the main job's target.
 
 The full job lasts 30 minutes, has 8 GiB and makes its own copies. The bare and `linearizable` legs were not run here, so there is no score against the bare container.
+
+## The fixes after 0.4.0
+
+The old commit is release 0.4.0, d08790f1 ("journal: the whole check of promises, and what was not run"). Old and new ran in turn, three times each, with no warm-up run.
+Each benchmark had a quiet 32-core virtual machine: AMD EPYC, 128 GiB, Linux 6.18. Nothing was tuned, and no run was dropped. Later commits were not timed.
+
+### Capacity and peak
+
+The new commit is 65d8be49 ("journal: weigh the ways to undo a failed release that has called out").
+
+```sh
+make bench-capacity BENCHFLAGS='-length 12s -timeout 4m'
+```
+
+| First, second and third run | d08790f1 | 65d8be49 |
+|---|---|---|
+| The highest rate of writes, a second | 2,707, 2,932, 2,798 | 2,702, 2,826, 2,630 |
+| The bare app's, with fsync | 2,086, 1,952, 2,057 | 1,935, 2,023, 1,922 |
+| At 6,000 requests/s: a write's median wait beyond the network's, in ms | 8.4, 8.1, 8.0 | 7.9, 9.4, 9.2 |
+| Its p99, in ms | 20.5, 20.1, 19.4 | 20.0, 26.3, 22.8 |
+| A read's p99 wait, in ms | 5.8, 5.5, 5.5 | 5.6, 7.9, 6.6 |
+| The app's CPU for each request, in µs | 418, 400, 398 | 402, 430, 434 |
+| Driftwell's CPU, as a multiple of the app's | 1.43, 1.45, 1.46 | 1.46, 1.49, 1.46 |
+| The host withheld the processors, in s in all | 1.8, 0.6, 0.6 | 4.2, 6.4, 3.9 |
+
+All the product's ranges meet, but every median is worse: 3% fewer writes, 1.1 ms more for a write and 2.7 ms at its p99, and about 8% more CPU in the app, which Driftwell's CPU matches.
+The bare app was 6% slower in the new commit's runs too, and the host withheld more. So these runs neither show a small cost nor rule one out.
+Both commits miss the same three aims: twice the bare rate, a write's p99, and the CPU.
+
+### The short day
+
+The new commit is b950dc60 ("docs: put back limits and steps that the shorter manual had lost"). Of `make bench-short`, the `session` leg ran three times on each commit, and the `linearizable` leg once, on the new one only.
+The `bare` and `score` legs did not run, so there is no comparison with the bare container. A run has about 822,000 requests, a power loss, a cut-off and three moves.
+
+```sh
+go test -tags seccomp -count 1 ./bench -run '^$' -benchtime 1x -timeout 6m -length 3m -state-mib 256 -settled -bench MainJob/session
+```
+
+| First, second and third run | d08790f1, `session` | b950dc60, `session` | b950dc60, `linearizable` |
+|---|---|---|---|
+| Broken promises | 0, 0, 0 | 0, 0, 0 | 0 |
+| Writes without a key whose connection a fault broke | 1, 2, 3 | 1, 1, 1 | 0 |
+| Other requests that ended refused, in doubt or unanswered | 0, 0, 0 | 0, 0, 0 | 0 |
+| The mean wait, with the network's, in ms | 35.9, 44.0, 32.3 | 34.7, 33.4, 32.3 | 81.8 |
+| The score: the worst of the next six, in ms | 604, 229, 315 | 339, 253, 202 | 378 |
+| A write's p99 wait beyond the network's, in ms: Asia | 420, 183, 315 | 339, 253, 202 | 378 |
+| Europe | 604, 197, 92 | 266, 166, 110 | 210 |
+| America | 156, 229, 45 | 118, 49, 33 | 114 |
+| A read's p99 wait beyond the network's, in ms: Asia | 63, 61, 77 | 205, 61, 65 | 211 |
+| Europe | 33, 34, 12 | 21, 13, 11 | 84 |
+| America | 81, 103, 80 | 80, 82, 80 | 38 |
+| Writes resume everywhere after the power loss, in ms | 1,036, 1,456, 926 | 973, 979, 1,161 | 954 |
+| After the cut-off, in ms | 934, 906, 684 | 760, 751, 648 | 820 |
+| The longest stop of writes in a move, in ms | 552, 340, 312 | 307, 363, 302 | 342 |
+| The generator's p99 lateness, in ms | 2.35, 7.01, 1.30 | 2.13, 1.51, 1.19 | 2.87 |
+| The host withheld the processors, in s in all | 221, 821, 8 | 350, 63, 2 | within the 350 |
+
+Every leg passed, and no move failed an attempt. All the ranges of waits meet, so these runs show neither a cost nor a gain.
+The generator passed its limit of 2 ms in two runs of the old commit, in the first of the new, and at `linearizable`. By the benchmark's own rule those runs' waits do not count.
+Every score is over 200 ms, far from the main job's target.
+
+### The dearer fixes, one by one
+
+These come from each fix's own page, which has the rest. What was measured there ran on a busy machine, so it is rough.
+
+| Fix | Its cost | How we know |
+|---|---|---|
+| [Calls to the outside wait for a commit](outbound-calls.md) | With sites 20 ms apart, a call takes 22 ms, not 0.3-0.5. An upload runs at 200-251 MiB/s, not 296-459. | Measured, three runs each |
+| [A start commits only when it ends](uncut-starts.md) | A failover whose start writes 256 MiB takes 6.8-6.9 s, not 4.2-4.5. Quaystall's is no slower. | Measured, three and eight runs each |
+| [Layers](layers.md) | With sites 40 ms apart, a read that logs outside `scratch` takes 47 ms, not 4. The median failover stays at 103 ms, and the worst was 610, against 454. | Measured, one trial and eight runs each |
+| [`check` kills at each operation](kill-points.md) | 98 s, not 31, for a SQLite app. | Measured, one run each |
+| [Hiding work from readers](hiding-work.md) | No near reads while the work lasts. Quaystall lost none. | Reasoned. Quaystall: one run each |
+| [`sites` at the gateway](sites-at-the-gateway.md) | A handshake abroad takes its round trips to `sites`, and one more. | Reasoned |
+| [Trusted clocks](trusted-clocks.md) | On a lone guest without `--trust-clock`, a bounded read and `hold: sync` wait for a quorum. | Reasoned |
+| [Clean stops](clean-stops.md) | A power cut after a stop by hand loses the member's claim. | Reasoned |
+| [Streamed writes](bugs/a-move-stopped-a-silent-streamed-write.md) | A subscription by `POST` delays a move by up to five minutes. | Reasoned |
+| [Names after a catalog's restart](bugs/a-catalog-that-is-restored-without-notice.md) | A first deploy needs most nodes. | Reasoned |
+| [Revoked machines](bugs/a-command-cannot-tell-a-revoked-machine-from-a-survivor.md) | A command waits for the median node, not the third nearest. | Reasoned |
+| [The median clock](median-clock.md) | Up to six small calls from each node every 30 s. | Reasoned |
+| [Stores that differ](stores.md) | Four to eight requests for a search in a long history, not one. | Reasoned |
