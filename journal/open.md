@@ -81,9 +81,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk [returns only if its own log or a replaced copy has the room](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** It cannot catch up with a state that has shrunk.
   A fast writer may still fill a replica's disk while its replacement is being copied. Images, spool and queue [still have fixed reserves](disk-account.md).
-- **A killed direct write that raced a store through `mmap`** can still leave [bytes that vanish](bugs/a-failed-write-stayed-in-the-cache.md), by reading: `TestAFileThatIsWrittenDirectlyAndThroughAMappingNeedsProofAfterAKill`.
-- **A kill that has left no strays can restart the primary,** since [a withdrawn request names no file](bugs/a-failed-write-stayed-in-the-cache.md): `TestAKillThatLeavesNoStraysRestartsNoPrimary`.
-- **A reader's write that a kill withdraws** is not noticed as tampering. [A primary's is](bugs/a-failed-write-stayed-in-the-cache.md).
+- **A killed write's bytes can vanish:** `TestNothingThatTheAppReadsAfterAKilledWriteVanishes`. [A cure was built, and taken out again](bugs/a-failed-write-stayed-in-the-cache.md#the-proof-was-taken-out-again).
+- **A reader's write that a kill withdraws** is not noticed as tampering. [A primary's is found while it is cached](bugs/a-failed-write-stayed-in-the-cache.md).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 

@@ -48,3 +48,14 @@ We killed 400 direct writers beside a thread that kept storing, on a busy machin
 
 **Tests.** `TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused`, which is seeded, and `TestACopyHasWhatARefusedWriteLeavesInTheCache`. Each runs with the write log off, on and in `compare` mode.
 `TestNothingThatTheAppReadsAfterAKilledWriteVanishes` fails unless eight kills leave strays, for each way of dropping them.
+
+## The proof was taken out again
+
+All that is said above of `capture/exposure.go` describes commits 1627c9df and 8b53dc1a, and no longer the product. The cure for a refused write stays.
+
+The proof passed one whole run of the suite, and failed three tests in another. `TestBackupMatchesPlainDirectoryUnderMemoryPressure` and `TestRareCallsMatchAPlainDirectoryAtEveryCopy` kill the app between its calls,
+beside a second process that keeps reading, with little memory. The mount failed in both, with seeds 17241370044699057216 and 7768406716152475829. By reading, the withdrawn request was that reader's, and
+an exposed file had lost pages to reclaim. `TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused` met a restart where it allowed none, with seed 11624331079616072637.
+
+Those restarts lose nothing, but the two older tests allow none, and we did not ease them. A cure needs to know that the withdrawn request was a write, or which file it named.
+The killed write's test is an expected failure again. It keeps the stalled mount, so it never skips for lack of a hit.

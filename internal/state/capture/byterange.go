@@ -7,10 +7,6 @@ type byteRange struct{ from, to int64 }
 
 func (r byteRange) isEmpty() bool { return r.from >= r.to }
 
-func (r byteRange) within(other byteRange) byteRange {
-	return byteRange{max(r.from, other.from), min(r.to, other.to)}
-}
-
 // spanning returns the smallest range that holds both.
 func (r byteRange) spanning(other byteRange) byteRange {
 	switch {

@@ -242,7 +242,7 @@ func (fs *fileSystem) storeSmallFile(inode volume.Inode) (bytes int) {
 	if bytes, err = fs.view.ReadAt(inode, buffer[:maxSmallFileBytes], 0); err != nil || bytes == 0 {
 		return 0
 	}
-	fs.putInCache(inode, 0, buffer[:bytes])
+	fs.server.InodeNotifyStoreCache(uint64(inode), 0, buffer[:bytes]) // failing only leaves it cold
 	fs.nodes.touch(inode)
 	return bytes
 }

@@ -26,7 +26,7 @@ import (
 // missing. Then all of each file that can be written through is suspect. A cut compares the cached pages of a suspect
 // range with the view, and puts those that differ in doubt (see overtaking.go). It takes them rather than drop them,
 // since the app may have read them. A range past the end of its file stays suspect, because strays there come into
-// sight when the file grows. exposure.go says what is done about strays that the kernel drops first.
+// sight when the file grows. Strays that the kernel drops before the cut are lost, which is a known issue.
 
 // spansAtOnce bounds what the flusher reads in one call.
 const spansAtOnce = 64
@@ -42,20 +42,6 @@ func hasSetID(attr volume.Attr) bool {
 func (fs *fileSystem) expectWriteThrough(inode volume.Inode) {
 	if !fs.opts.Follow {
 		fs.nodes.withNode(inode, func(*node) { fs.nodes.writtenThrough[inode] = true })
-	}
-}
-
-// exposeIfSetID looks for the request that sets nothing, which the kernel makes before it sends a write through.
-// It makes none if another call clears the bits while the writer waits for the file, so such a call counts too.
-func (fs *fileSystem) exposeIfSetID(in *fuse.SetAttrIn) {
-	const mayClearBits = fuse.FATTR_MODE | fuse.FATTR_UID | fuse.FATTR_GID | fuse.FATTR_KILL_SUIDGID
-	setsNothing := in.Valid&^(fuse.FATTR_FH|fuse.FATTR_KILL_SUIDGID) == 0
-	mayRaceWriter := in.Valid&mayClearBits != 0 && fs.nodes.isWritable(volume.Inode(in.NodeId))
-	if fs.opts.Follow || !setsNothing && !mayRaceWriter {
-		return
-	}
-	if attr, _ := fs.view.GetAttr(volume.Inode(in.NodeId)); hasSetID(attr) { // The change itself reports a failure.
-		fs.exposures.noteSetID(attr.Inode)
 	}
 }
 
@@ -89,7 +75,6 @@ func (fs *fileSystem) noteRefusedWrite(inode volume.Inode, refused byteRange) {
 	fs.change(func(int64) error {
 		fs.log.leave(inode, false) // The kernel has moved its times all the same.
 		fs.nodes.suspectStrays(inode, refused)
-		fs.exposures.noteShortWrite(inode)
 		return nil
 	})
 }
@@ -138,9 +123,8 @@ func (t *nodeTable) takeSuspects() (suspects map[volume.Inode]byteRange) {
 
 // checkWithdrawals ends an empty pass, and reports whether no write that began before the pass can have been withdrawn.
 func (m *Mount) checkWithdrawals() (none bool, err error) {
-	withdrawn := m.server.TakeWithdrawn() // If no file is listed after this, then that was no such write.
 	files := m.fs.nodes.takeWrittenThrough(true)
-	if len(files) == 0 && !m.fs.exposures.hasAny.Load() {
+	if len(files) == 0 {
 		return true, nil
 	}
 	for _, inode := range files {
@@ -155,22 +139,22 @@ func (m *Mount) checkWithdrawals() (none bool, err error) {
 		m.fs.fail(fmt.Errorf("look for withdrawn writes: %w", err))
 		return false, m.fs.err()
 	}
-	if withdrawn = m.server.TakeWithdrawn() || withdrawn; !withdrawn {
-		err := m.proveCached()
-		return err == nil, err
+	if !m.server.TakeWithdrawn() {
+		return true, nil
 	}
-	exposed := m.fs.exposures.list()
-	m.demandProof(exposed)
-	files = append(files, exposed...)
 	for _, inode := range append(files, m.fs.nodes.takeWrittenThrough(false)...) {
 		m.fs.nodes.suspectStrays(inode, byteRange{0, volume.MaxFileBytes})
 	}
 	return false, nil
 }
 
+func (fs *fileSystem) sizeOf(inode volume.Inode) int64 {
+	attr, _ := fs.view.GetAttr(inode)
+	return attr.Size
+}
+
 // findStrays begins a pass. The caller holds flushMu.
 func (m *Mount) findStrays() error {
-	m.fs.exposures.beginPass(m.fs.nodes.isWritable)
 	for inode, r := range m.fs.nodes.takeSuspects() {
 		// If the kernel's size is larger, then this pass will not be empty.
 		size := m.fs.sizeOf(inode)

@@ -110,7 +110,7 @@ func (fs *fileSystem) fill(inode volume.Inode, spans []flusher.Span, deadline ti
 					return
 				}
 				if n, err := fs.view.ReadAt(inode, buf[:spans[i].Length], spans[i].Offset); err == nil && n > 0 {
-					fs.putInCache(inode, spans[i].Offset, buf[:n])
+					fs.server.InodeNotifyStoreCache(uint64(inode), spans[i].Offset, buf[:n])
 				}
 			}
 		})
