@@ -76,3 +76,6 @@ one set of those programs, which 70 sites on one machine will need too.
 
 **One limit changed.** The in-process tests end a child process whose virtual clock has stopped. At idle priority one sound test took 297 s of the 300 s allowed, and on a crowded machine it ran out of them.
 That watchdog now allows 15 minutes. No virtual time, seed or load changed.
+
+**With the recorded costs,** `.ci/run` took 20 min 44 s in a fresh clone, with other modules in Go's cache, and an image being built beside its first minutes. That misses the aim of 20 minutes.
+The machine is nearly full throughout, so the rest must come from less processor time. One job failed, for [a fault of the product](bugs/a-failed-write-stayed-in-the-cache.md#the-proof-was-taken-out-again).
