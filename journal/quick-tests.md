@@ -79,3 +79,13 @@ That watchdog now allows 15 minutes. No virtual time, seed or load changed.
 
 **With the recorded costs,** `.ci/run` took 20 min 44 s in a fresh clone, with other modules in Go's cache, and an image being built beside its first minutes. That misses the aim of 20 minutes.
 The machine is nearly full throughout, so the rest must come from less processor time. One job failed, for [a fault of the product](bugs/a-failed-write-stayed-in-the-cache.md#the-proof-was-taken-out-again).
+
+**A factor of 1.6 may be too tight.** The next run, which was stopped after four fifths of its work, had three failures that the two whole runs had not. None is traced.
+
+| Test | What it said |
+|---|---|
+| `TestStateKeysAndBackupsFromBeforeAnUpgradeAreWhole`, from 0.4.0 | A restore lost its HTTP/2 connection to the node as the app started. It had exited 4 once before, on a crowded machine, so this may be the product's fault. |
+| `TestNodesKnowTheirPeersAsSoonAsTheClusterIsUp` | A node's health never became 200. |
+| `TestQueuedWritesAfterADeletionInMidUpgradeAreKeptWhicheverProgramHearsOfIt` | Two voters were at the sites that the test cuts off, so its `delete` found no quorum. |
+
+The factor is 2 again, which by the recorded costs takes about 23 minutes. No whole run has been made with that factor and these costs.

@@ -15,7 +15,7 @@ const (
 	nodeSlots = 58
 	// slack is how many times its mean use of cores is kept free for a job in real time. Starved of them, a cluster
 	// rightly refuses requests, which many tests count as a failure.
-	slack = 1.6
+	slack = 2
 	// leastCores covers the bursts of a job that mostly waits, and a background job that was starved when recorded.
 	leastCores = 1
 )
