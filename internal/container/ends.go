@@ -77,9 +77,12 @@ func (c *Container) noteCallsOf(command cgroup.Group) (stop func()) {
 		return func() {}
 	}
 	_ = c.hangUps.tables.Put(id, o.table) // Otherwise the shared table has to do.
+	var known exitCount                   // By this the kernel tells the group from other nodes'.
+	known.follow(command)
 	o.commands = append(o.commands, id)
 	return func() {
 		_ = c.hangUps.tables.Delete(id) // It fails only if there is no such entry.
+		known.close()
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.commands = slices.DeleteFunc(o.commands, func(other uint64) bool { return other == id })

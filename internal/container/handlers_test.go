@@ -249,7 +249,7 @@ func TestOtherConnectionsChangeNothingForASlowAnswer(t *testing.T) {
 func TestAWorkerThatIsKilledCountsAmidThousandsOfItsContainersOpenConnections(t *testing.T) {
 	t.Parallel()
 	needHangUps(t)
-	if err := CheckSocketUsers(); errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.E2BIG) { // no BTF, or no room
+	if err := CheckSocketUsers(); errors.Is(err, os.ErrNotExist) { // no BTF
 		t.Skip(err)
 	} else if err != nil {
 		t.Fatal(err)
@@ -545,4 +545,24 @@ func signalCounts(t *testing.T, c *Container, conn net.Conn, killedBefore uint64
 	defer h.Close()
 	time.Sleep(2 * searchAfter)
 	return h.Killed(), err
+}
+
+// A tracepoint takes 64 programs that read its records, from all of a machine's nodes together.
+func TestWithBTFNoProgramTakesOneOfATracepointsPlaces(t *testing.T) {
+	t.Parallel()
+	needHangUps(t)
+	if err := CheckSocketUsers(); err != nil {
+		t.Skip(err)
+	}
+	h, _ := watchHangUps()
+	pinned, err := os.ReadDir(fmt.Sprintf("/proc/self/fd/%d", h.keeper))
+	check(t, err)
+	kinds := map[string]int{}
+	for _, each := range pinned {
+		_, kind, _ := strings.Cut(each.Name(), "-")
+		kinds[kind]++
+	}
+	if kinds[ebpf.TracePoint.String()] > 0 || kinds[ebpf.Tracing.String()] == 0 {
+		t.Errorf("the programs are of these kinds: %v", kinds)
+	}
 }

@@ -72,8 +72,8 @@ func socketUsers() *ebpf.MapSpec {
 	return &ebpf.MapSpec{Type: ebpf.SkStorage, Flags: unix.BPF_F_NO_PREALLOC, KeySize: 4, ValueSize: 8, Key: &btf.Int{Size: 4}, Value: &btf.Int{Size: 8}}
 }
 
-// hangUpTable has a note for each [hangUp]. A container's own also has entries for sockets, by control group and address:
-// the ports of one that is being closed, or on a kernel without [socketUsers], the users of each that is open.
+// hangUpTable has a note for each [hangUp]. On a kernel without [socketUsers], a container's own also has the users
+// of each open socket, by control group and address.
 func hangUpTable() *ebpf.MapSpec {
 	return &ebpf.MapSpec{Type: ebpf.LRUHash, KeySize: uint32(binary.Size(hangUp{})), ValueSize: 8, MaxEntries: maxHangUps}
 }
@@ -88,11 +88,13 @@ type hangUps struct {
 	connections, tables *ebpf.Map
 	// bounded says why sockets cannot keep their own users, so that thousands of others can push those out.
 	bounded error
+	// keeper is the mount that has the programs.
+	keeper int
 }
 
 // watchHangUps begins a watch that lasts as long as the process.
 var watchHangUps = sync.OnceValues(func() (*hangUps, error) {
-	types, why := tracepointTypes()
+	types, why := readKernelTypes()
 	if why == nil {
 		var h *hangUps
 		if h, why = newHangUps(types); why == nil {
@@ -106,8 +108,9 @@ var watchHangUps = sync.OnceValues(func() (*hangUps, error) {
 	return h, err
 })
 
-// newHangUps has sockets keep their own users, if it is given the [tracepointTypes].
-func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
+// newHangUps has sockets keep their own users, if it is given the kernel's types. Without them, programs must read
+// their tracepoints' records, and a tracepoint takes only 64 of that kind from all the nodes of a machine.
+func newHangUps(types *kernelTypes) (_ *hangUps, err error) {
 	if !cgroup.HaveIDs() {
 		return nil, errors.New("the cgroup v2 hierarchy is not mounted")
 	}
@@ -178,7 +181,7 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 		return callOn(helper, asm.Mov.Reg(asm.R1, asm.R7), socket)
 	}
 	makeBlank := asm.Instructions{asm.Mov.Imm(asm.R0, 0), asm.StoreMem(asm.RFP, blank, asm.R0, asm.DWord)}
-	// A typed program is given its tracepoint's arguments, of which the first is the socket. Its licence does not let it look inside.
+	// A typed program is given its tracepoint's arguments. The first is the socket, or the thread.
 	argument := func(to asm.Register, i int16) asm.Instruction { return asm.LoadMem(to, asm.R6, 8*i, asm.DWord) }
 	inSocket := func(flags int32) asm.Instructions {
 		return asm.Instructions{asm.LoadMapPtr(asm.R1, users.FD()), argument(asm.R2, 0), asm.Mov.Imm(asm.R3, 0), asm.Mov.Imm(asm.R4, flags), asm.FnSkStorageGet.Call()}
@@ -273,59 +276,90 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 		label("hangsUp"),
 	)
 	const readPoint, statePoint = "tcp/tcp_rcv_space_adjust", "sock/inet_sock_set_state"
+	noteBirth := func(loadID ...asm.Instruction) []asm.Instructions { // Its ID may have been another's.
+		return []asm.Instructions{
+			isAlive, thisProcess, {asm.Mov.Reg(asm.R8, asm.R0)}, loadID, {asm.StoreMem(asm.RFP, pid, asm.R0, asm.Word)},
+			withRecord(asm.StoreMem(asm.R0, recordParent, asm.R8, asm.Word), clearFlags),
+		}
+	}
+	const birthPoint = "task/task_newtask"
 	programs := []program{
-		{"task/task_newtask", false, func(field loadField) []asm.Instructions { // Its ID may have been another's.
-			return []asm.Instructions{
-				isAlive, thisProcess, {asm.Mov.Reg(asm.R8, asm.R0), field("pid", asm.Word), asm.StoreMem(asm.RFP, pid, asm.R0, asm.Word)},
-				withRecord(asm.StoreMem(asm.R0, recordParent, asm.R8, asm.Word), clearFlags),
-			}
-		}},
 		{"sched/sched_process_exec", false, func(loadField) []asm.Instructions { // That has ended its other threads.
 			return []asm.Instructions{thisProcess, withRecord(clearFlags)}
 		}},
-		{"syscalls/sys_enter_exit", false, func(loadField) []asm.Instructions {
-			return []asm.Instructions{thisThread, set(recordThreadExits)}
-		}},
-		{"syscalls/sys_enter_exit_group", false, func(field loadField) []asm.Instructions {
-			const statusBits = 0xff
-			return []asm.Instructions{
-				thisProcess, set(recordProcessExits),
-				{field("error_code", asm.DWord), asm.And.Imm(asm.R0, statusBits), endIfZero}, set(recordFails),
-			}
-		}},
-		{"sched/sched_process_exit", false, func(loadField) []asm.Instructions {
-			return []asm.Instructions{thisThread, jumpIf(recordThreadExits, 1, "end"), thisProcess, jumpIf(recordProcessExits, 1, "end"), set(recordKilled)}
-		}},
 	}
 	if inSockets {
+		load := func(to, from asm.Register, structure, field string, size asm.Size) asm.Instruction {
+			return asm.LoadMem(to, from, types.offset(structure, field), size)
+		}
+		// Every container's group has a count of exits from its start, and its table only from its first connection.
+		var endIfForeign asm.Instructions
+		if ours, err := exitCounts(); err == nil {
+			endIfForeign = append(call(asm.FnMapLookupElem, ours, connection), endIfZero)
+		}
 		programs = append(programs, []program{
+			{birthPoint, true, func(loadField) []asm.Instructions {
+				return noteBirth(argument(asm.R0, 0), load(asm.R0, asm.R0, "task_struct", "pid", asm.Word))
+			}},
+			// The status says how a thread ends. To watch the calls that exit would slow every system call of the machine.
+			{exitPoint, true, func(loadField) []asm.Instructions {
+				const wholeProcessEnds, signalBits = 4, 0x7f // The first is the kernel's SIGNAL_GROUP_EXIT.
+				const status, isWhole, process = asm.R8, asm.R9, asm.R7
+				return []asm.Instructions{
+					{
+						argument(asm.R0, 0), load(status, asm.R0, "task_struct", "exit_code", asm.Word),
+						load(process, asm.R0, "task_struct", "signal", asm.DWord),
+						load(isWhole, process, "signal_struct", "flags", asm.Word),
+						asm.And.Imm(isWhole, wholeProcessEnds), asm.JEq.Imm(isWhole, 0, "status"),
+						load(status, process, "signal_struct", "group_exit_code", asm.Word),
+					},
+					label("status"), thisProcess,
+					{asm.Mov.Reg(asm.R0, status), asm.And.Imm(asm.R0, signalBits), asm.JEq.Imm(asm.R0, 0, "exits")},
+					set(recordKilled), {asm.Ja.Label("end")},
+					label("exits"), {asm.JEq.Imm(isWhole, 0, "end"), asm.JEq.Imm(status, 0, "succeeds")}, set(recordFails),
+					label("succeeds"), set(recordProcessExits),
+				}
+			}},
 			{readPoint, true, func(loadField) []asm.Instructions {
 				return []asm.Instructions{findTable("end"), isAlive, noteUser(lastReader)}
 			}},
 			{writePoint, true, func(loadField) []asm.Instructions {
 				return []asm.Instructions{findTable("end"), {argument(asm.R1, 0), asm.FnSkcToTcpSock.Call(), endIfZero}, noteUser(lastWriter)}
 			}},
-			// Only this one can read the ports, and only the next the users. A tracepoint runs them in the order in which they were attached.
-			{statePoint, false, func(field loadField) []asm.Instructions {
-				return []asm.Instructions{
-					{field("newstate", asm.Word)}, endUnlessHangUp, endIfSameState(field), identify(field),
-					findTable("judge"), identifySocket(field("skaddr", asm.DWord)),
-					{asm.LoadMem(asm.R0, asm.RFP, connection+8, asm.DWord), asm.StoreMem(asm.RFP, blank, asm.R0, asm.DWord)}, onSocket(asm.FnMapUpdateElem),
-					{asm.Ja.Label("end")}, label("judge"), {field("newstate", asm.Word), asm.JEq.Imm(asm.R0, hangsUpLast, "end")},
-					closerStandsIn, judge,
-				}
-			}},
 			{statePoint, true, func(loadField) []asm.Instructions {
+				const before, after = 1, 2
 				return []asm.Instructions{
-					{argument(asm.R0, 2)}, endUnlessHangUp, findTable("end"),
-					identifySocket(argument(asm.R0, 0)), onSocket(asm.FnMapLookupElem),
-					{endIfZero, asm.LoadMem(asm.R0, asm.R0, 0, asm.DWord), asm.StoreMem(asm.RFP, connection+8, asm.R0, asm.DWord)}, onSocket(asm.FnMapDeleteElem),
-					{asm.FnGetCurrentCgroupId.Call(), asm.StoreMem(asm.RFP, connection, asm.R0, asm.DWord)}, closerStandsIn, findBoth, judge,
+					{argument(asm.R0, after), argument(asm.R1, before), asm.JEq.Reg(asm.R0, asm.R1, "end")}, endUnlessHangUp,
+					{asm.FnGetCurrentCgroupId.Call(), asm.StoreMem(asm.RFP, connection, asm.R0, asm.DWord)},
+					findTable("tableless"), {asm.Ja.Label("judge")},
+					label("tableless"), {argument(asm.R0, after), asm.JEq.Imm(asm.R0, hangsUpLast, "end")}, endIfForeign,
+					label("judge"), {
+						argument(asm.R1, 0), asm.StoreImm(asm.RFP, connection+12, 0, asm.Word),
+						load(asm.R0, asm.R1, "sock_common", "skc_num", asm.Half),
+						asm.StoreMem(asm.RFP, connection+8, asm.R0, asm.Half),
+						load(asm.R0, asm.R1, "sock_common", "skc_dport", asm.Half), asm.HostTo(asm.BE, asm.R0, asm.Half),
+						asm.StoreMem(asm.RFP, connection+10, asm.R0, asm.Half),
+					},
+					closerStandsIn, findBoth, judge,
 				}
 			}},
 		}...)
 	} else {
 		programs = append(programs, []program{
+			{birthPoint, false, func(field loadField) []asm.Instructions { return noteBirth(field("pid", asm.Word)) }},
+			{"syscalls/sys_enter_exit", false, func(loadField) []asm.Instructions {
+				return []asm.Instructions{thisThread, set(recordThreadExits)}
+			}},
+			{"syscalls/sys_enter_exit_group", false, func(field loadField) []asm.Instructions {
+				const statusBits = 0xff
+				return []asm.Instructions{
+					thisProcess, set(recordProcessExits),
+					{field("error_code", asm.DWord), asm.And.Imm(asm.R0, statusBits), endIfZero}, set(recordFails),
+				}
+			}},
+			{exitPoint, false, func(loadField) []asm.Instructions {
+				return []asm.Instructions{thisThread, jumpIf(recordThreadExits, 1, "end"), thisProcess, jumpIf(recordProcessExits, 1, "end"), set(recordKilled)}
+			}},
 			{readPoint, false, func(field loadField) []asm.Instructions {
 				return []asm.Instructions{findTable("end"), isAlive, identifySocket(field("skaddr", asm.DWord)), noteUser(lastReader)}
 			}},
@@ -363,7 +397,7 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 			return nil, fmt.Errorf("attach a program to %s: %w", p.tracepoint, err)
 		}
 	}
-	return &hangUps{connections: connections, tables: tables}, nil
+	return &hangUps{connections: connections, tables: tables, keeper: keeper}, nil
 }
 
 // program runs at a tracepoint, whichever process comes to that. It may jump to "end".
@@ -378,7 +412,7 @@ type program struct {
 type loadField func(name string, size asm.Size) asm.Instruction
 
 // attach has it run until the mount keeper is closed.
-func (p program) attach(keeper int, types map[string]uint32) error {
+func (p program) attach(keeper int, types *kernelTypes) error {
 	format, err := readTraceFile("events/" + p.tracepoint + "/format")
 	if err != nil {
 		return err
@@ -412,8 +446,11 @@ func (p program) attach(keeper int, types map[string]uint32) error {
 	spec := &ebpf.ProgramSpec{Name: "driftwell", Type: kind, Instructions: code, License: "Apache-2.0"}
 	var program *ebpf.Program
 	if p.typed {
-		spec.Type = ebpf.Tracing
-		program, err = loadTyped(spec, types[path.Base(p.tracepoint)])
+		if types.missing != nil {
+			return types.missing
+		}
+		spec.Type, spec.License = ebpf.Tracing, "Dual BSD/GPL" // The kernel lets no other read its structures.
+		program, err = loadTyped(spec, types.tracepoints[path.Base(p.tracepoint)])
 	} else {
 		program, err = ebpf.NewProgram(spec)
 	}

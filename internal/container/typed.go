@@ -1,13 +1,14 @@
 package container
 
-// A typed program names its tracepoint by a number from the kernel's BTF. The BPF library decodes all of that
-// to find one, which would cost every start of a node a quarter of a second and 57 MB.
+// A typed program names its tracepoint, and finds the fields that it reads, by the kernel's BTF. The BPF library
+// decodes all of that to find one, which would cost every start of a node a quarter of a second and 57 MB.
 
 import (
 	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"unsafe"
 
@@ -21,8 +22,23 @@ var btfTails = [20]struct{ fixed, each int }{
 	1: {4, 0}, 3: {12, 0}, 4: {0, 12}, 5: {0, 12}, 6: {0, 8}, 13: {0, 8}, 14: {4, 0}, 15: {0, 12}, 17: {4, 0}, 19: {0, 12},
 }
 
-// tracepointTypes returns the number of each tracepoint's type, by name.
-func tracepointTypes() (map[string]uint32, error) {
+const (
+	typeBytes, memberBytes             = 12, 12
+	structKind, unionKind, typedefKind = 4, 5, 8
+)
+
+// kernelTypes is an index of the kernel's BTF.
+type kernelTypes struct {
+	// tracepoints and structs have the numbers of types, by name.
+	tracepoints, structs map[string]uint32
+	// records begins with the type whose number is 1.
+	records [][]byte
+	names   []byte
+	// missing names the fields that offset has not found.
+	missing error
+}
+
+func readKernelTypes() (*kernelTypes, error) {
 	data, err := os.ReadFile("/sys/kernel/btf/vmlinux")
 	if err != nil {
 		return nil, err
@@ -34,23 +50,66 @@ func tracepointTypes() (map[string]uint32, error) {
 	from := func(data []byte, offset int) []byte { return data[min(offset, len(data)):] }
 	types, names := from(data, int(header.Bytes+header.TypesAt)), from(data, int(header.Bytes+header.NamesAt))
 	types = types[:min(int(header.TypesBytes), len(types))]
-	const typeBytes, typedef = 12, 8
-	found := map[string]uint32{}
+	k := &kernelTypes{tracepoints: map[string]uint32{}, structs: map[string]uint32{}, names: names}
 	for number := uint32(1); len(types) >= typeBytes; number++ {
-		nameAt, info := int(binary.NativeEndian.Uint32(types)), binary.NativeEndian.Uint32(types[4:])
-		kind, members := int(info>>24&0x7f), int(info&0xffffff)
+		kind, members := kindOf(types)
 		if kind >= len(btfTails) {
 			return nil, errors.New("the kernel's BTF has an unknown kind of type")
 		}
-		if kind == typedef {
-			name, _, _ := bytes.Cut(from(names, nameAt), []byte{0})
-			if name, ok := bytes.CutPrefix(name, []byte("btf_trace_")); ok {
-				found[string(name)] = number
+		switch kind {
+		case typedefKind:
+			if name, ok := bytes.CutPrefix(k.nameOf(types), []byte("btf_trace_")); ok {
+				k.tracepoints[string(name)] = number
+			}
+		case structKind:
+			k.structs[string(k.nameOf(types))] = number
+		}
+		size := min(typeBytes+btfTails[kind].fixed+members*btfTails[kind].each, len(types))
+		k.records, types = append(k.records, types[:size]), types[size:]
+	}
+	return k, nil
+}
+
+func kindOf(record []byte) (kind, members int) {
+	info := binary.NativeEndian.Uint32(record[4:])
+	return int(info >> 24 & 0x7f), int(info & 0xffffff)
+}
+
+// nameOf takes a type or a member.
+func (k *kernelTypes) nameOf(record []byte) []byte {
+	name, _, _ := bytes.Cut(k.names[min(int(binary.NativeEndian.Uint32(record)), len(k.names)):], []byte{0})
+	return name
+}
+
+// offset returns where a field lies in one of the kernel's structures.
+func (k *kernelTypes) offset(structure, field string) int16 {
+	offset, found := k.find(k.structs[structure], field)
+	if !found || offset > math.MaxInt16 {
+		k.missing = errors.Join(k.missing, fmt.Errorf("the kernel's struct %s has no %s", structure, field))
+	}
+	return int16(offset)
+}
+
+func (k *kernelTypes) find(number uint32, field string) (offset uint32, found bool) {
+	if number == 0 || int(number) > len(k.records) {
+		return 0, false
+	}
+	record := k.records[number-1]
+	if kind, _ := kindOf(record); kind != structKind && kind != unionKind {
+		return 0, false
+	}
+	for rest := record[typeBytes:]; len(rest) >= memberBytes; rest = rest[memberBytes:] {
+		name, offset := k.nameOf(rest), binary.NativeEndian.Uint32(rest[8:])&0xffffff/8
+		if string(name) == field {
+			return offset, true
+		}
+		if len(name) == 0 { // It lends its fields to the outer type.
+			if inner, found := k.find(binary.NativeEndian.Uint32(rest[4:]), field); found {
+				return offset + inner, true
 			}
 		}
-		types = from(types, typeBytes+btfTails[kind].fixed+members*btfTails[kind].each)
 	}
-	return found, nil
+	return 0, false
 }
 
 // loadTyped loads a program for the tracepoint whose type has some number.

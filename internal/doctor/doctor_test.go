@@ -19,7 +19,7 @@ var check = testkit.Check
 
 func TestEachFaultIsFound(t *testing.T) {
 	crashTracing := doctor.OK
-	if container.CheckHangUps() != nil || container.CheckSocketUsers() != nil { // This machine has no BPF, no BTF, or no room for more programs.
+	if container.CheckHangUps() != nil || container.CheckSocketUsers() != nil { // This machine has no BPF or no BTF.
 		crashTracing = doctor.Warning
 	}
 	cluster := controltest.NewCluster(t, 1)

@@ -11,15 +11,13 @@ import (
 // costsFile is relative to the repository's root, in which the suite runs.
 const costsFile = "test/suite/costs.tsv"
 
-const costsHeading = "# job\tseconds\tcores\tnodes (`make test-costs` rewrites this file)\n"
+const costsHeading = "# job\tseconds\tcores (`make test-costs` rewrites this file)\n"
 
 // A Cost is what a job took when it was last recorded. A wrong one changes the schedule, and never what is tested.
 type Cost struct {
 	Seconds float64
 	// Cores is the job's processor time divided by Seconds.
 	Cores float64
-	// Nodes is the most that it ran at once.
-	Nodes int
 }
 
 // costs are by the job's name.
@@ -34,7 +32,7 @@ func readCosts() (costs, error) {
 	for line := range strings.Lines(strings.TrimPrefix(string(text), costsHeading)) {
 		var name string
 		var c Cost
-		if _, err := fmt.Sscan(line, &name, &c.Seconds, &c.Cores, &c.Nodes); err != nil {
+		if _, err := fmt.Sscan(line, &name, &c.Seconds, &c.Cores); err != nil {
 			return nil, fmt.Errorf("%s: %q: %w", costsFile, line, err)
 		}
 		all[name] = c
@@ -45,7 +43,7 @@ func readCosts() (costs, error) {
 func (all costs) write() error {
 	text := []byte(costsHeading)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		text = fmt.Appendf(text, "%s\t%.0f\t%.1f\t%d\n", name, all[name].Seconds, all[name].Cores, all[name].Nodes)
+		text = fmt.Appendf(text, "%s\t%.0f\t%.1f\n", name, all[name].Seconds, all[name].Cores)
 	}
 	return os.WriteFile(costsFile, text, 0o644)
 }

@@ -1,20 +1,15 @@
 package suite
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 )
 
 const (
-	// jobVariable has the job's name in each of its processes, so that its nodes can be counted.
-	jobVariable = "DRIFTWELL_JOB"
 	// exitPatience is how long the processes that a job has left behind may keep its output open.
 	exitPatience = 10 * time.Second
 )
@@ -31,7 +26,7 @@ type Job struct {
 	Cost         Cost
 }
 
-// result is how a job ended. Its cost lacks the nodes.
+// result is how a job ended.
 type result struct {
 	job    *Job
 	err    error
@@ -46,7 +41,7 @@ func (j *Job) run(ctx context.Context) result {
 	}
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Dir, cmd.WaitDelay = j.Dir, exitPatience
-	cmd.Env = slices.Concat(os.Environ(), j.Env, []string{jobVariable + "=" + j.Name})
+	cmd.Env = slices.Concat(os.Environ(), j.Env)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
 
@@ -57,23 +52,4 @@ func (j *Job) run(ctx context.Context) result {
 		r.cost.Cores = (state.UserTime() + state.SystemTime()).Seconds() / r.cost.Seconds
 	}
 	return r
-}
-
-// countNodes returns how many nodes each job runs at the moment.
-func countNodes() map[string]int {
-	counts := map[string]int{}
-	processes, _ := filepath.Glob("/proc/[0-9]*")
-	for _, process := range processes {
-		line, _ := os.ReadFile(process + "/cmdline") // The process may have ended.
-		if _, args, _ := bytes.Cut(line, []byte{0}); !bytes.HasPrefix(args, []byte("node\x00--")) {
-			continue
-		}
-		environment, _ := os.ReadFile(process + "/environ")
-		for variable := range strings.SplitSeq(string(environment), "\x00") {
-			if name, found := strings.CutPrefix(variable, jobVariable+"="); found {
-				counts[name]++
-			}
-		}
-	}
-	return counts
 }

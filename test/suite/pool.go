@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// nodeSlots bounds the nodes that run at once. Each attaches a program to some tracepoints, which take at most 64.
-	// The rest are for the unit tests that run containers.
-	nodeSlots = 58
 	// slack is how many times its mean use of cores is kept free for a job in real time. Starved of them, a cluster
 	// rightly refuses requests, which many tests count as a failure.
 	slack = 2
@@ -22,7 +19,7 @@ const (
 
 // A Pool decides which jobs run. It has no I/O or clock.
 //
-// A job in real time reserves cores, with slack, and slots for its nodes. A background job reserves nothing. It runs
+// A job in real time reserves cores, with slack. A background job reserves nothing. It runs
 // at idle priority, on the cores that the running jobs are expected to leave unused.
 type Pool struct {
 	// Cores is the machine's number.
@@ -43,9 +40,6 @@ func (p *Pool) Start() (started []*Job) {
 		needs, lacks := needsOf(job), p.lacksFor(job)
 		if needs&blocked != 0 {
 			return false
-		}
-		if lacks&lacksSlots != 0 { // Cores that it cannot use yet are better lent to a job without nodes.
-			lacks = lacksSlots
 		}
 		blocked |= lacks
 		if lacks == 0 {
@@ -69,16 +63,12 @@ type lack int
 
 const (
 	lacksCores lack = 1 << iota
-	lacksSlots
 	lacksSpareCores
 )
 
 func needsOf(job *Job) lack {
-	switch {
-	case job.InBackground:
+	if job.InBackground {
 		return lacksSpareCores
-	case job.Cost.Nodes > 0:
-		return lacksCores | lacksSlots
 	}
 	return lacksCores
 }
@@ -86,19 +76,14 @@ func needsOf(job *Job) lack {
 // lacksFor never refuses a resource that no job holds, so a job that is larger than the machine runs alone.
 func (p *Pool) lacksFor(job *Job) (lacks lack) {
 	var reserved, used float64
-	var slots int
 	for _, other := range p.running {
 		used += expectedUse(other)
 		if !other.InBackground {
 			reserved += reservation(other)
-			slots += other.Cost.Nodes
 		}
 	}
 	if reserved > 0 && reserved+reservation(job) > p.Cores {
 		lacks |= lacksCores
-	}
-	if slots > 0 && slots+job.Cost.Nodes > nodeSlots {
-		lacks |= lacksSlots
 	}
 	if used > 0 && used+expectedUse(job) > p.Cores {
 		lacks |= lacksSpareCores

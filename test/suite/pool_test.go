@@ -16,7 +16,7 @@ func TestEveryJobRunsOnceAndTheMachineIsNeverOverbooked(t *testing.T) {
 	for _, cores := range []float64{1, 2, 8, 32, 128} {
 		p, runs := Pool{Cores: cores}, map[*Job]int{}
 		for range 500 {
-			cost := Cost{Seconds: rng.Float64(), Cores: 20 * rng.Float64() * rng.Float64(), Nodes: rng.IntN(2) * rng.IntN(70)}
+			cost := Cost{Seconds: rng.Float64(), Cores: 20 * rng.Float64() * rng.Float64()}
 			p.Add(&Job{Cost: cost, InBackground: rng.IntN(3) == 0})
 		}
 		for !p.IsEmpty() {
@@ -24,15 +24,14 @@ func TestEveryJobRunsOnceAndTheMachineIsNeverOverbooked(t *testing.T) {
 				runs[job]++
 			}
 			var reserved float64
-			var nodes, inRealTime, withNodes int
+			var inRealTime int
 			for _, job := range p.running {
 				if !job.InBackground {
-					reserved, nodes = reserved+reservation(job), nodes+job.Cost.Nodes
-					inRealTime, withNodes = inRealTime+1, withNodes+min(job.Cost.Nodes, 1)
+					reserved, inRealTime = reserved+reservation(job), inRealTime+1
 				}
 			}
-			if len(p.running) == 0 || inRealTime > 1 && reserved > cores || withNodes > 1 && nodes > nodeSlots {
-				t.Fatalf("%d jobs run on %v cores, and hold %v with %d nodes", len(p.running), cores, reserved, nodes)
+			if len(p.running) == 0 || inRealTime > 1 && reserved > cores {
+				t.Fatalf("%d jobs run on %v cores, and hold %v", len(p.running), cores, reserved)
 			}
 			p.End(p.running[rng.IntN(len(p.running))])
 		}
@@ -47,9 +46,7 @@ func TestEveryJobRunsOnceAndTheMachineIsNeverOverbooked(t *testing.T) {
 func TestAJobPassesALongerOneOnlyIfItTakesNothingFromIt(t *testing.T) {
 	p := Pool{Cores: 32}
 	p.Add(
-		&Job{Name: "small cluster", Cost: Cost{Seconds: 7, Nodes: 3}},
-		&Job{Name: "first", Cost: Cost{Seconds: 9, Nodes: 40}},
-		&Job{Name: "large cluster", Cost: Cost{Seconds: 8, Nodes: 40}},
+		&Job{Name: "first", Cost: Cost{Seconds: 9}},
 		&Job{Name: "package", Cost: Cost{Seconds: 6}},
 		&Job{Name: "busy package", Cost: Cost{Seconds: 5, Cores: 32}},
 		&Job{Name: "short package", Cost: Cost{Seconds: 4}},

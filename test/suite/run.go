@@ -44,7 +44,7 @@ func Run(ctx context.Context, o Options) error {
 
 	r := &run{
 		Options: o, pool: Pool{Cores: float64(o.Cores)}, began: time.Now(),
-		known: known, measured: costs{}, nodes: map[string]int{},
+		known: known, measured: costs{},
 	}
 	r.all(ctx, chosen, newBuilder(ctx, dir))
 	for _, name := range r.failed {
@@ -68,9 +68,7 @@ type run struct {
 	pool            Pool
 	began           time.Time
 	known, measured costs
-	// nodes has the most that each job has been seen to run.
-	nodes  map[string]int
-	failed []string
+	failed          []string
 }
 
 // prepared is a stage's jobs, or why it could not be built.
@@ -89,10 +87,6 @@ func (r *run) all(ctx context.Context, stages []stage, b *builder) {
 			ready <- prepared{s, jobs, err}
 		}
 	}()
-	var census <-chan time.Time
-	if r.Record {
-		census = time.Tick(time.Second)
-	}
 	for unprepared := len(stages); unprepared > 0 || !r.pool.IsEmpty(); {
 		select {
 		case p := <-ready:
@@ -100,10 +94,6 @@ func (r *run) all(ctx context.Context, stages []stage, b *builder) {
 			r.add(p)
 		case e := <-ended:
 			r.end(e)
-		case <-census:
-			for name, count := range countNodes() {
-				r.nodes[name] = max(r.nodes[name], count)
-			}
 		}
 		for _, job := range r.pool.Start() {
 			go func() { ended <- job.run(ctx) }()
@@ -137,7 +127,6 @@ func (r *run) end(e result) {
 		return
 	}
 	fmt.Fprintf(r.Out, "ok    %s\n", line)
-	e.cost.Nodes = r.nodes[e.job.Name]
 	r.measured[e.job.Name] = e.cost
 }
 

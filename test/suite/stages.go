@@ -20,7 +20,7 @@ type stage struct {
 }
 
 var (
-	clusterGuess = Cost{Seconds: 60, Cores: 0.7, Nodes: 4}
+	clusterGuess = Cost{Seconds: 60, Cores: 0.7}
 	packageGuess = Cost{Seconds: 60, Cores: 1.5}
 )
 
