@@ -114,6 +114,13 @@ func (c *Conn) run(t *transfer, op string, p []byte, drive func(func(uintptr) bo
 	return t.done, &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 }
 
+// Acknowledge has the kernel acknowledge at once what has arrived, which it would otherwise put off for 40 ms.
+func (c *Conn) Acknowledge() {
+	_ = c.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // it works without
+	})
+}
+
 // CloseWrite makes the other end read the end of the stream.
 func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
 
