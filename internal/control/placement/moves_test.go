@@ -23,20 +23,49 @@ func TestNoMoveCountsOnAVoterWhoseCopyIsInTransit(t *testing.T) {
 	w.expect(demand, placement.Move, "b1")
 }
 
-func TestOneVisitorRestartsOnlyAnAppThatLosesNothingByIt(t *testing.T) {
-	for restart, moves := range map[placement.Restart]bool{
-		{Start: 50 * time.Millisecond}:                      true,
-		{Start: 30 * time.Second}:                           false,
-		{Start: 30 * time.Second, Hidden: 30 * time.Second}: false,
-		{Stop: 10 * time.Second}:                            false,
-		{Streams: 1}:                                        false,
+var oneVisitor = map[id.Site]placement.Demand{"b1": {Writes: 1, PrimaryReads: 4}}
+
+func TestOneVisitorRestartsASlowAppOnlyByStaying(t *testing.T) {
+	for restart, want := range map[placement.Restart]struct{ soon, ever bool }{
+		{Start: 50 * time.Millisecond}:                      {true, true},
+		{Start: 30 * time.Second}:                           {false, true},
+		{Start: 30 * time.Second, Hidden: 30 * time.Second}: {false, true},
+		{Stop: 10 * time.Second}:                            {false, true},
+		{Streams: 1}:                                        {false, false},
 	} {
-		w := newWorld(t, "a1", "b1")
-		w.MaxCopies, w.Restart = 2, restart
-		step, _ := w.run(map[id.Site]placement.Demand{"b1": {Writes: 1, PrimaryReads: 4}}, time.Hour)
-		if moved := step.Kind == placement.Move; moved != moves {
-			t.Errorf("with %+v the step is %+v", restart, step)
+		for limit, moves := range map[time.Duration]bool{5 * time.Minute: want.soon, 2 * time.Hour: want.ever} {
+			w := newWorld(t, "a1", "b1")
+			w.MaxCopies, w.Restart = 2, restart
+			if step, _ := w.run(oneVisitor, limit); (step.Kind == placement.Move) != moves {
+				t.Errorf("with %+v the step within %v is %+v", restart, limit, step)
+			}
 		}
+	}
+}
+
+func TestNoCopyIsMadeForAMoveThatWouldBeDeclined(t *testing.T) {
+	w := newWorld(t, "a1", "a2")
+	w.Streams = 1
+	if step, outlook := w.run(oneVisitor, time.Hour); len(outlook.Steps) > 0 {
+		t.Fatalf("with a stream open, it took %+v and wants %+v", step, outlook.Steps)
+	}
+
+	w = newWorld(t, "a1", "a2")
+	w.Start = 8 * time.Second
+	step, _ := w.run(oneVisitor, time.Hour)
+	if step.Kind != placement.AddCopy || step.Node != "b1" {
+		t.Fatalf("a visitor who stays got %+v", step)
+	}
+	w.planner.Took(w.Now, step)
+	w.node("b1").Holds = placement.Ready
+	for range 2 { // A second copy beside it may come first.
+		if step, _ = w.run(oneVisitor, 5*time.Minute); step.Kind == placement.AddCopy {
+			w.planner.Took(w.Now, step)
+			w.node(step.Node).Holds = placement.Ready
+		}
+	}
+	if step.Kind != placement.Move {
+		t.Fatalf("the copy was followed by %+v", step)
 	}
 }
 

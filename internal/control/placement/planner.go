@@ -125,6 +125,7 @@ func (p *Planner) Look(situation Situation) Outlook {
 		present = newModel(s, rates)
 	}
 	p.Memory.noteMove(s)
+	p.noteHardship(s, present)
 	future := newProspects(s, present, window, p.Memory.spell(s.Now))
 	p.Memory.notePaid(s, future)
 
@@ -160,7 +161,7 @@ func (p *Planner) Took(now time.Time, step Step) {
 	switch {
 	case step.Kind == Move:
 		p.Memory.moved(now, step.from, step.Site)
-		p.moves = nil
+		p.moves, p.hardships = nil, nil
 	case step.Copy.Node != "":
 		p.Memory.LastCopy, p.refusal = now, refusal{}
 	}

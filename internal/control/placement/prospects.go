@@ -26,6 +26,8 @@ type prospects struct {
 	present, coming, usual *model
 	// pull is how many requests a second each site can be expected to send to its nearest copy.
 	pull []float64
+	// primaryStays says that copies are of use only for the reads that they can serve.
+	primaryStays bool
 }
 
 // newProspects is told for how long demand tends to stay in one place.
@@ -35,13 +37,18 @@ func newProspects(s *survey, present *model, window int, spell time.Duration) *p
 		coming: newModel(s, s.History.forecast(s.Now, s.Network, max(window, 1), s.copyTime())),
 		usual:  newModel(s, s.History.average(s.Now, s.Network, max(window, usualWindow))),
 	}
+	p.primaryStays = s.primaryStays
+	nextSpell := p.usual.total.Total()
+	if p.primaryStays {
+		nextSpell = p.usual.total.CopyReads
+	}
 	// lasts is the chance that demand has not moved on before a new copy has been of use.
 	lasts := math.Exp(-(s.copyTime() + shortestStay).Seconds() / spell.Seconds())
 	for site, chance := range p.usual.turns() {
 		// The planner is not sensitive to these weights.
 		now, coming, usual := present.rates[site].CopyReads, p.coming.rates[site].CopyReads, p.usual.rates[site].CopyReads
 		reads := usual + lasts*(0.3*(now-usual)+0.5*(coming-usual))
-		p.pull[site] = reads + turnWeight*chance*p.usual.total.Total()
+		p.pull[site] = reads + turnWeight*chance*nextSpell
 	}
 	return p
 }
@@ -50,6 +57,9 @@ func newProspects(s *survey, present *model, window int, spell time.Duration) *p
 // demand and never meets its average, so a site halfway between two busy spells is worth nothing to it.
 func (p *prospects) cost(copies []int) (total float64) {
 	for _, m := range [...]*model{p.present, p.coming} {
+		if p.primaryStays {
+			break
+		}
 		primary := m.best(copies, -1)
 		total += (m.primary[primary] + failoverWeight*m.primary[m.best(copies, primary)]) / 2
 	}

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -14,6 +15,8 @@ const (
 	// oneClient is the most waiting, in seconds each second, that a move can save a client
 	// who sends one request at a time.
 	oneClient = 1.0
+	// A smaller gain earns such a restart once it has added up to leastHardship seconds, beyond the move's price.
+	leastHardship = 300.0
 )
 
 // Restart is what has been measured of the app that a move would restart.
@@ -39,22 +42,48 @@ func (r Restart) price(moveCost, trips float64) float64 {
 	return movePrice + arrivals + float64(r.Queued)*pause + float64(r.Streams)*(streamPrice+pause)
 }
 
-// whyNotFor says why the app is not restarted for a gain so small, however long that lasts. It is
-// empty if it may be. Waits do not show all that is lost with a stream, or with a slow app's memory.
-func (r Restart) whyNotFor(gain float64) string {
+// whyNotFor says why the app is not restarted for a gain, or is empty if it may be.
+func (s *survey) whyNotFor(gain float64) string {
 	isOrdered := math.IsInf(gain, 1)
 	switch {
-	case r.RunsJob:
+	case s.RunsJob:
 		return "a command or a scheduled job is running"
-	case r.StreamsWrite && !isOrdered: // Any client can keep one open, so it must not defeat a pin.
+	case s.StreamsWrite && !isOrdered: // Any client can keep one open, so it must not defeat a pin.
 		return "a write is streaming its response"
+	}
+	return s.whyTooFew(gain)
+}
+
+// whyTooFew is empty unless a gain is too small for what the restart loses. Waits do not show all that is lost with
+// a stream, or with a slow app's memory.
+func (s *survey) whyTooFew(gain float64) string {
+	switch {
 	case gain > oneClient:
-	case r.Start+r.Stop >= slowRestart:
-		return "too few clients would gain to restart an app that is slow to start or stop"
-	case r.Streams > 0:
+	case s.Streams > 0:
 		return "too few clients would gain to close the open streams"
+	case s.Start+s.Stop >= slowRestart && !s.hardshipLasts:
+		return "too few clients would gain to restart an app that is slow to start or stop, unless they stay"
 	}
 	return ""
+}
+
+// noteHardship finds out whether the primary would move to the best site, if that had a copy.
+// If it would not, no copy may be made for the sake of that move.
+func (p *Planner) noteHardship(s *survey, present *model) {
+	gains := make([]float64, len(s.holder))
+	for site := range gains {
+		if s.holder[site] != nil || s.vacancy[site] != nil {
+			gains[site] = present.primary[s.primary] - present.primary[site]
+		}
+	}
+	p.hardships = p.hardships.renew(s, gains, minTripSaving*present.total.trips())
+	enough := leastHardship + s.price(p.Memory.MoveCost, present.total.trips())
+	for _, w := range p.hardships {
+		s.hardshipLasts = s.hardshipLasts || w.saved >= enough
+	}
+	// A busy service is free to move as soon as its demand does.
+	mostGain := present.total.trips() * slices.Max(s.Network.rtt[s.primary])
+	s.primaryStays = s.pin < 0 && s.whyTooFew(mostGain) != ""
 }
 
 // wouldStarve reports whether a node lacks the processors for the primary,

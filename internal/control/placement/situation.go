@@ -83,6 +83,9 @@ type survey struct {
 	copies                  int
 	// commit is each site's round trip to its quorum once the copies in transit have arrived, and commitNow before.
 	commit, commitNow []float64
+	// hardshipLasts says that a few clients have waited for long enough to earn a slow app's restart.
+	// primaryStays says that there are too few to earn any move, wherever they are.
+	hardshipLasts, primaryStays bool
 }
 
 // newSurvey reports false if the primary's site is not in the network yet.

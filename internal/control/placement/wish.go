@@ -23,7 +23,7 @@ type wish struct {
 type wishes map[id.Site]wish
 
 // Wishes are all of a planner's. They are not in the log, but may be kept while its group sleeps.
-type Wishes struct{ moves, copies, replacements wishes }
+type Wishes struct{ moves, copies, replacements, hardships wishes }
 
 // renew returns the wishes for the sites that would gain more than least.
 func (old wishes) renew(s *survey, gains []float64, least float64) (renewed wishes) {
