@@ -130,6 +130,7 @@ func runDay(b *testing.B, level string) {
 	d.printSlowSpells()
 	d.compareWithSimulation(demand, home)
 	d.explainMean(figures)
+	d.explainTail()
 	figures["copies"], figures["most copies"] = float64(len(d.marks("copy-started"))), float64(d.mostCopies())
 	Progressf("%s: mean %.1f ms, of which %.1f are network time; score %.0f ms; %.0f %s, %.0f %s, %.0f %s", level, figures["mean"], figures["network mean"], figures["score"],
 		figures[toldInDoubt], toldInDoubt, figures[lostUnkeyed], lostUnkeyed, figures[otherwiseLost], otherwiseLost)

@@ -3,9 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"slices"
-	"text/tabwriter"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/devcluster"
@@ -96,8 +94,6 @@ func (d *day) explainMean(figures map[string]float64) {
 	}
 	figures["network mean"] = millis(all.waits[floorPart]+all.waits[farCopyPart]) / float64(max(all.requests, 1))
 
-	fmt.Println("\nWhere the mean wait went, in ms. The last four columns are means over the requests away from faults and moves.")
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	rows := "\tshare\ttheir mean\tadds\tfloor\tfar copy\tunanswered\tfaults\tmoves\tsteady\texcess\tqueue\tapp\tcommit\t\n" + all.row("all", all.requests)
 	for continent, name := range continentNames {
 		for _, kind := range []load.Kind{load.Read, load.Write} {
@@ -107,8 +103,7 @@ func (d *day) explainMean(figures map[string]float64) {
 	for i, start := range starts {
 		rows += byStretch[i].row(fmt.Sprintf("from %.0f s, %.36s", start.At.Seconds(), start.Text), all.requests)
 	}
-	_, _ = fmt.Fprint(table, rows)
-	must(d.b, table.Flush())
+	d.printTable("Where the mean wait went, in ms. The last four columns are means away from faults and moves.", rows)
 }
 
 // compareWithSimulation prints the steps that the planner took, and those that it takes when the same day is simulated without faults.

@@ -2,10 +2,8 @@ package bench
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/driftwell/driftwell/test/check"
@@ -51,15 +49,12 @@ func (d *day) printTimeline() {
 			steps[i].add(w, Excess(topology, d.level, w))
 		}
 	}
-	fmt.Println("\nThe excess through the day, in ms. Queue, app and commit are the writes' means.")
 	var rows strings.Builder
 	rows.WriteString("s\tprimary\trate\tread p50\tp99\twrite p50\tp99\tqueue\tapp\tcommit\tsent late, p99\t\n")
 	for i := range steps {
 		rows.WriteString(steps[i].row(time.Duration(i)*length, length))
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
-	_, _ = fmt.Fprint(table, rows.String())
-	must(d.b, table.Flush())
+	d.printTable("The excess through the day, in ms. Queue, app and commit are the writes' means.", rows.String())
 }
 
 // lessTheVotersTrip takes the trip to the nearest other site out of each read at the primary's own site.

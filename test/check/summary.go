@@ -29,6 +29,7 @@ type Wait struct {
 	Due               time.Duration
 	Late              time.Duration // from Due to the first attempt: the generator's fault
 	Wait              time.Duration // from Due to the app's answer, retries included; or Forever
+	Retrying          time.Duration // from the first attempt to the one that was answered
 	ServedBy, Primary string
 	Timing            load.Timing // of the attempt that was answered
 }
@@ -49,6 +50,7 @@ func waits(header load.Header, requests []request) []Wait {
 		w := Wait{Site: header.Gateways[first.Home].Site, Client: first.Client, Kind: first.Kind, Due: first.Due, Late: first.Sent - first.Due, Wait: Forever}
 		if a := q.earliest(func(a *load.Attempt) bool { return timed(a) && a.Succeeded() }); a != nil {
 			w.Wait, w.ServedBy, w.Primary, w.Timing = a.Done-a.Due, a.ServedBy, a.Primary, a.Timing
+			w.Retrying = a.Sent - first.Sent
 		}
 		list = append(list, w)
 	}
