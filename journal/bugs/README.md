@@ -820,3 +820,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`init` made `scratch` of too much](init-made-scratch-of-too-much.md)
 - [A failed `restart --fresh` passed for undone](a-failed-fresh-restart-passed-for-undone.md)
 - [Names of litter hid data](litter-hid-data.md)
+- [A save missed a record that was already shown](a-save-missed-a-record-that-was-shown.md)

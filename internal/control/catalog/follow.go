@@ -485,10 +485,14 @@ func (c *Catalog) take(record *mvccpb.KeyValue) {
 	if !isRecord {
 		return
 	}
-	if news, err := c.decode(key, record.Value); err != nil {
-		c.config.Logger.Warn("ignoring a record in the catalog", "key", key, "error", err)
-	} else if news {
+	c.showing.RLock()
+	news, err := c.decode(key, record.Value)
+	if news {
 		c.cache.touch(key)
+	}
+	c.showing.RUnlock()
+	if err != nil {
+		c.config.Logger.Warn("ignoring a record in the catalog", "key", key, "error", err)
 	}
 	c.noteShown(key, record.Value)
 }
