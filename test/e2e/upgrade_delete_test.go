@@ -74,7 +74,14 @@ func TestAWriteAfterAForcedDeletionIsKeptInTheMiddleOfAnUpgrade(t *testing.T) {
 // that before it hears, and Osaka once it has quarantined its writes.
 func TestQueuedWritesAfterADeletionInMidUpgradeAreKeptWhicheverProgramHearsOfIt(t *testing.T) {
 	asia := []string{"tokyo", "seoul", "osaka"}
-	c, ctx := upOn(t, previousProgram(), 20*time.Millisecond, slices.Concat(opsEurope, asia)...), t.Context()
+	// The deletion needs its voters in Europe, so no stall may make Asia seem nearer.
+	topology := rig.Sites(20*time.Millisecond, slices.Concat(opsEurope, asia)...)
+	for _, near := range opsEurope {
+		for _, far := range asia {
+			topology.RTTMillis[near][far] = 160
+		}
+	}
+	c, ctx := upAt(t, previousProgram(), topology), t.Context()
 	s := c.Deploy(opsSpec(opsQueued), "--primary", "london")
 	c.restartWith(newProgram(), "london-1", "seoul-1", "osaka-1")
 	opsCutOff(s, asia...)
