@@ -84,6 +84,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Browsers' sessions](browser-sessions.md) | When can a browser's cookies stand for all that it has seen? |
 | [Cached responses](cached-responses.md) | What may a gateway serve with no copy at all? |
 | [The read path](read-path.md) | Where does a read's time go, and how was it cut? |
+| [Reads by POST](reads-by-body.md) | How can a gateway know that a GraphQL or JSON-RPC call only reads? |
 
 | Moving | |
 |---|---|
@@ -150,6 +151,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Checks that had been eased](restored-checks.md) | Which strict checks are back, and which does the product fail? |
 | [Stated limits](stated-limits.md) | Which known issues does a bare server show too, and which only seemed so? |
 | [From expected failures to assumptions](assumptions.md) | What do the tests show of the faults that no fix could cover? |
+| [Where the time goes](where-the-time-goes.md) | At full size, what do requests wait for, and what are the machines doing? |
 | [Checks that could not fail](checks-that-could-not-fail.md) | Which scenarios were weaker than their promises, and which have been seen to fail since? |
 | [Limits that weakened a promise](weakened-promises.md) | What the documents once subtracted from the promises, and what became of each limit. |
 | [Measuring 0.3.0](measuring-0.3.0.md) | Which targets does the release miss, and why? |

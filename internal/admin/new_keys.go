@@ -18,6 +18,7 @@ func checkNewKeys(declared spec.Spec, allows func(version.Feature) bool) error {
 	}{
 		{"secrets", declared.SecretsFile != "", version.SecretRefs},
 		{"at_deploy", len(declared.DeployJobs()) > 0, version.DeployJobs},
+		{"graphql` and `jsonrpc", declared.HasReadsByBody(), version.ReadsByBody},
 	} {
 		if key.isUsed && !allows(key.feature) {
 			return errorf(Conflict, "the previous release cannot read `%s`; "+

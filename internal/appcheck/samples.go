@@ -79,6 +79,13 @@ func (c client) parse(s Sample) (*http.Request, error) {
 	return parsed, nil
 }
 
+func (s Sample) routeByBody(route spec.Route, parsed *http.Request) spec.Route {
+	sent := client{}.build(s, 1)
+	body, _ := sent.Body.Bytes() // It is in memory.
+	parsed.Header, parsed.ContentLength = sent.Header, sent.Body.Len()
+	return route.Given(parsed, body)
+}
+
 var wildcard = regexp.MustCompile(`\{[^}]*\}`)
 
 // Derive guesses one sample for each of a spec's patterns.
@@ -123,7 +130,11 @@ func (t *trial) classify(s spec.Spec, samples []Sample) error {
 			return err
 		}
 		// An app whose spec has no reads is still asked to show what it has stored.
-		switch isRead := !router.Route(req).Write || len(s.Reads) == 0 && req.Method == http.MethodGet; {
+		route := router.Route(req)
+		if route.ByBody != nil {
+			route = sample.routeByBody(route, req)
+		}
+		switch isRead := !route.Write || len(s.Reads) == 0 && req.Method == http.MethodGet; {
 		case sample.Once && isRead:
 			t.onceGets = append(t.onceGets, sample)
 		case isRead:

@@ -97,8 +97,8 @@ func (v *clientRequest) maxBodyBytes() int64 {
 // and any attempt can be made again. If primary is set, a large body is sent ahead to that node.
 func (v *clientRequest) readBody(limitBytes int64, primary id.Node) (*exchange.Body, *problem) {
 	w, r := v.w, v.r
-	if r.ContentLength == 0 {
-		return nil, nil
+	if r.ContentLength == 0 || v.early.isRead {
+		return v.early.body, nil
 	}
 	var body *exchange.Body
 	err := exchange.ErrTooLarge

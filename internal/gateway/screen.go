@@ -34,7 +34,7 @@ func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 	svc = state.newestRules.update(svc)
 	route := svc.Router.Route(r)
 	throttle := state.throttle(svc, route)
-	if throttle.hasRoom(r) { // Unlike refuses, this does not count the request, which ServeHTTP will do.
+	if route.NeedsBody(r) || throttle.hasRoom(r) { // Unlike refuses, this does not count the request, which ServeHTTP will do.
 		return nil
 	}
 	retrySeconds, refused := throttle.refuses(r)

@@ -32,6 +32,7 @@ type clientRequest struct {
 	stream *exchange.Answer
 	// isCutShort is set if only part of a buffered body has been relayed.
 	isCutShort bool
+	early      earlyBody
 }
 
 // begin reads the request's session, and returns a problem if the request cannot be served under it, or at all.
@@ -54,6 +55,13 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 	if p := v.readJar(); p != nil {
 		return p
 	}
+	if route.NeedsBody(v.r) && !isLocation(v.r) {
+		return v.serveByBody(route)
+	}
+	return v.serveRouted(route)
+}
+
+func (v *clientRequest) serveRouted(route spec.Route) *problem {
 	if isLocation(v.r) {
 		return v.serveLocation()
 	} else if route.Queue != "" && v.mayQueue() {
@@ -177,7 +185,7 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 		if p = v.readJar(); p != nil {
 			return nil, p
 		}
-		if req, p = v.newRequest(v.svc.Router.Route(v.r)); p != nil {
+		if req, p = v.newRequest(v.svc.Router.Route(v.r).Given(v.r, v.early.bytes)); p != nil {
 			return nil, p
 		}
 	}

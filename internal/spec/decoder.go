@@ -74,6 +74,10 @@ func (v value) at(node *yaml.Node, key string) value {
 
 func (v value) isNull() bool { return v.node.Kind == yaml.ScalarNode && v.node.ShortTag() == "!!null" }
 
+func (v value) isEmptyList() bool {
+	return v.node.Kind == yaml.SequenceNode && len(v.node.Content) == 0
+}
+
 // pairs visits a mapping, and passes over keys that it has seen before.
 func (v value) pairs(visit func(key, val value)) {
 	if v.node.Kind != yaml.MappingNode {

@@ -198,17 +198,6 @@ func (s *Spec) read(root value, isNew bool) {
 	}
 }
 
-func (s *Spec) readRead(item value, parsePattern func(string) (string, error)) {
-	read := Read{Consistency: s.Consistency}
-	match := scalar(&read.Match, parsePattern)
-	if item.node.Kind == yaml.MappingNode {
-		item.mapping(fields{"match": match, "consistency": scalar(&read.Consistency, parseRouteLevel)}, "match")
-	} else {
-		match(item)
-	}
-	s.Reads = append(s.Reads, read)
-}
-
 func readEnv(into *map[string]string) func(value) {
 	return func(v value) {
 		v.pairs(func(key, val value) {

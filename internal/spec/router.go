@@ -24,6 +24,8 @@ type Route struct {
 	// Level is the read's own level, or the service's for a write.
 	Level consistency.Level
 	Queue Queue
+	// ByBody is set for a write that its body may show to be a read.
+	ByBody *ByBody
 }
 
 // Router tells reads from writes. It is immutable.
@@ -51,6 +53,9 @@ func (s Spec) RoutingDigest() string {
 	fmt.Fprintf(sum, "%q %q %d", s.Consistency, readers, s.Staleness)
 	for _, read := range s.Reads {
 		fmt.Fprintf(sum, " read %q %q", read.Match, read.Consistency)
+		if read.isByBody() {
+			fmt.Fprintf(sum, " if %q %q", read.GraphQL, read.JSONRPC)
+		}
 	}
 	for _, pattern := range s.Writes {
 		fmt.Fprintf(sum, " write %q", pattern)
@@ -74,7 +79,7 @@ func (s Spec) Router() (*Router, error) {
 		return nil
 	}
 	for _, read := range s.Reads {
-		if err := add(read.Match, Route{Level: read.Consistency}); err != nil {
+		if err := add(read.Match, s.routeOf(read)); err != nil {
 			return nil, err
 		}
 	}
@@ -118,7 +123,7 @@ func (r *Router) routeAt(host string, req *http.Request) Route {
 	route := r.match(req.Method, host, sent)
 	if route == r.fallback {
 		return route
-	} else if !route.Write && overridesMethod(req) {
+	} else if (!route.Write || route.ByBody != nil) && overridesMethod(req) {
 		return r.fallback
 	}
 	for reading := range otherReadings(req.URL.Path) {
@@ -154,7 +159,7 @@ var methodOverride = regexp.MustCompile(`(?i)^x.(http.method|(http.)?method.over
 // strictest returns a route that is right for a request, whichever of two the app takes it for.
 func (r *Router) strictest(a, b Route) Route {
 	switch {
-	case a.Write != b.Write, a.Queue != b.Queue:
+	case a.Write != b.Write, a.Queue != b.Queue, a.ByBody != b.ByBody:
 		return r.fallback
 	case a.Level == consistency.Static:
 		return b

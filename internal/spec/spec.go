@@ -143,6 +143,9 @@ type Spec struct {
 type Read struct {
 	Match       string            `json:"match"`
 	Consistency consistency.Level `json:"consistency"`
+	// With either of these, only the calls that they name are reads.
+	GraphQL GraphQLReads `json:"graphql,omitempty"`
+	JSONRPC []string     `json:"jsonrpc,omitempty"`
 }
 
 // Readers says what a copy other than the primary may run to answer reads.
@@ -316,7 +319,7 @@ func (i *Idempotency) stateCaller(names []string) {
 // MayUndercut reports whether a site that still goes by s could answer, without
 // the primary, a request that next treats differently, or could serve a host or a site that next gives up.
 func (s Spec) MayUndercut(next Spec) bool {
-	alike := slices.Equal(s.Reads, next.Reads) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
+	alike := slices.EqualFunc(s.Reads, next.Reads, Read.Equal) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
 	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
 	losesHost = losesHost || next.Private && !s.Private
 	losesSite := next.IsWidenedBy(s)

@@ -30,6 +30,8 @@ var (
 	Passages = Feature{since: 5}
 	// QueueManifests lets a log of queued writes say that its list of services is whole.
 	QueueManifests = Feature{since: 5}
+	// ReadsByBody is a read's `graphql` and `jsonrpc`, without which all its calls would be reads.
+	ReadsByBody = Feature{since: 5}
 	// RollCalls lets a catalog that has restarted wait for most nodes to say that it has lost nothing.
 	RollCalls = Feature{since: 5}
 	// SecretRefs is the spec's `secrets`, with which it may refer to them.
