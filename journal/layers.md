@@ -70,5 +70,4 @@ All sixteen used the container that waited. The two slow runs were not traced. A
 ## What it misses
 
 - Beside a `state`, data under a litter's name, as in `/tmp`, stays behind at a new image with no refusal, unless it looks like a store's. The old layer keeps it.
-- A live reader's stores through `mmap` go unnoticed in litter that it wrote at its start. Other files that it rewrote then are compared after each answer, and
-  if those come to over 1 MiB, snapshots stand in.
+- What a live reader wrote at its start is compared after each answer. If that comes to over 1 MiB, snapshots stand in.

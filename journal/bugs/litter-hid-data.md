@@ -18,9 +18,13 @@ One read's temporary file can spoil another's answer, which is then refused. `sc
 
 **What remains.**
 
-- With a `state`, a reader still answers after it has added to a file that is named like a log, and those lines are lost.
 - With a `state`, a text log or a plain file in `/tmp` still stays behind at a new image with no refusal.
 - A socket outside `/run` outlasts a crash, as in Docker. An app that binds it without removing it first did not start again.
 
 **Tests.** `TestAReadersOwnCopyOfALogDoesNotHideThePrimarys`, `TestAReaderDoesNotAnswerOnceItHasChangedAFileOfItsRoot`, `TestDataUnderALittersNameHoldsUpANewImage`,
 `TestAnExportLeavesOutLayersThatHaveOnlyTraces`, `TestAFileWithoutANameIsNoChange`, `TestThePrimaryCountsItsChangesToLitterApart`, `TestAClientThatAnswersAChallengeMayKeepItsKey`.
+
+**Later: no excuse for logs.** A reader that had added to `/audit.log` still answered, and the line was lost. No name shows that a log is of no value, so a reader now refuses, as for any other file.
+An app that logs its reads outside `scratch` thereby loses its readers, and an event says to list the directory. `init` lists `/var/log`, and a release that 0.4.0 deployed has no layer, so neither is affected.
+A live reader also compares the litter of its start after each answer, within the 1 MiB that it may compare, since a store through `mmap` moves no time. That was not timed.
+(`TestAReaderDoesNotAnswerOnceItHasAddedToALog`, `TestALiveReaderDoesNotAnswerOnceItHasStoredIntoLitterOfItsStart`)

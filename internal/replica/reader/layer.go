@@ -15,7 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// maxRewrittenBytes bounds what a live reader's start may rewrite, since each answer waits while that is compared.
+// maxRewrittenBytes bounds what a live reader's start may write, since each answer waits while that is compared.
 const maxRewrittenBytes = 1 << 20
 
 // tamperings returns an error if the app has changed a file that it may not, since its start.
@@ -32,8 +32,10 @@ func (in *instance) tamperings() error {
 		if !isBare && !in.madeAtStart[change] {
 			return changedInMemory(in.fileOf(change))
 		}
-	}
-	for change, atStart := range in.rewritten { // A store through mmap changes no attribute of a file in memory.
+		atStart, hasBytes := in.rewritten[change] // A store through mmap changes no attribute of a file in memory.
+		if !hasBytes {
+			continue
+		}
 		now, failure := in.contentOf(change)
 		if failure != nil || now != atStart {
 			return changedInMemory(in.fileOf(change))
@@ -59,8 +61,7 @@ func (in *instance) changesInMemory() ([]container.Change, error) {
 	if !in.launcher.ReadOnlyLayers {
 		return nil, nil
 	}
-	litter := layout.LitterOf(in.launcher.Spec)
-	mayKeep := func(path string) bool { return litter.ReaderMayKeep(path) || in.launcher.Spec.IsDisposable(path) }
+	mayKeep := func(path string) bool { return layers.IsRuntimes(path) || in.launcher.Spec.IsDisposable(path) }
 	return in.app.Changes(mayKeep)
 }
 
@@ -109,12 +110,14 @@ func (in *instance) settleInMemory(committed *volume.View) error {
 	var rewrittenBytes int64
 	for _, change := range changes {
 		in.madeAtStart[change] = true
-		if litter.Includes(change.Path) {
+		isLitter := litter.Includes(change.Path)
+		if isLitter && change.Size() == 0 {
 			continue
 		}
 		own, failure := in.contentOf(change)
 		file := in.fileOf(change)
-		if failure != nil || change.Path == container.Unlisted || !hasContent(committed, file.InVolume(), own) {
+		mayStay := isLitter || hasContent(committed, file.InVolume(), own)
+		if failure != nil || change.Path == container.Unlisted || !mayStay {
 			return changedInMemory(file)
 		}
 		if change.Size() > 0 {

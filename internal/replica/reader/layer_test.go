@@ -64,7 +64,7 @@ func TestLitterNeitherStopsAReaderNorReplacesALiveOne(t *testing.T) {
 			g.change(http.MethodPut, fmt.Sprint("/tmp/upload-", n), "x")
 			g.change(http.MethodPut, fmt.Sprint("/uploads/unseen-", n), "x")
 			g.wantRead("/file/data/n", g.change(http.MethodPut, "/data/n", fmt.Sprint(n)), fmt.Sprint(n))
-			g.wantRead("/mark/var/log/app/access", 0, "")
+			g.wantRead("/mark/app.pyc", 0, "")
 			g.wantRead("/spool/tmp/part", 0, "")
 			g.wantRead("/spool/tmp/held.lock", 0, "")
 			g.wantRead("/touch/tmp/app.lock", 0, "")
@@ -80,6 +80,7 @@ func TestAReaderDoesNotAnswerOnceItHasChangedAFileOfItsRoot(t *testing.T) {
 	data := spec.Paths{"/data"}
 	for name, state := range map[string]spec.Paths{
 		"/count": data, "/srv/old": data, "/tmp/count": nil, "/tmp/session": data, "/srv/cache": data, "/srv/a.lock": nil,
+		"/srv/access.log": data,
 	} {
 		eachKindWithLayers(t, state, nil, func(g *rig, _ spec.Readers) {
 			g.wantInTheEnd("/file/srv/old", g.change(http.MethodPut, "/srv/old", "1"), "1")
@@ -140,9 +141,6 @@ func TestThePrimaryCountsItsChangesToLitterApart(t *testing.T) {
 }
 
 func TestAReaderDoesNotAnswerOnceItHasAddedToALog(t *testing.T) {
-	if testkit.KnownBug(t, "want a refusal") {
-		return
-	}
 	eachKindWithLayers(t, spec.Paths{"/data"}, nil, func(g *rig, _ spec.Readers) {
 		g.wantInTheEnd("/file/audit.log", g.change(http.MethodPut, "/audit.log", "1"), "1")
 		g.wantRefusal("/mark/audit.log", 0, patience)
@@ -150,9 +148,6 @@ func TestAReaderDoesNotAnswerOnceItHasAddedToALog(t *testing.T) {
 }
 
 func TestALiveReaderDoesNotAnswerOnceItHasStoredIntoLitterOfItsStart(t *testing.T) {
-	if testkit.KnownBug(t, "want a refusal") {
-		return
-	}
 	layered := func(s *spec.Spec) { s.Layered = true }
 	g := newRigWith(t, imageOf(t, drawer), spec.ReadersLive, layered, "SETTINGS=/tmp/counters")
 	g.wantInTheEnd("/file/tmp/counters", 0, "settings")

@@ -149,7 +149,7 @@ func (fs *fileSystem) excuses(t Tampering) (excused, passing bool) {
 	if !isNameless && !layers.IsRuntimes(file.Path) {
 		fs.litterChanges.Add(1)
 	}
-	if isNameless || !fs.opts.Follow || !fs.tampering.hasStarted() || fs.opts.Litter.ReaderMayKeep(file.Path) {
+	if isNameless || !fs.opts.Follow || !fs.tampering.hasStarted() || layers.IsRuntimes(file.Path) {
 		return true, false
 	}
 	staysEmpty := err == nil && attr.Size == 0 && !t.addsBytes()

@@ -56,13 +56,11 @@ type Litter struct {
 
 // Includes reports whether a file is litter. A reader may write such a file as it starts, or for the time of one read.
 func (l Litter) Includes(path string) bool {
+	if IsRuntimes(path) || IsProcessFile(path) {
+		return true
+	}
 	isTemporary := temporary.MatchString(path) || cache.MatchString(path)
-	return l.ReaderMayKeep(path) || IsProcessFile(path) || l.BesideState && isTemporary
-}
-
-// ReaderMayKeep reports whether a reader may answer though it has left bytes of its own in a file.
-func (l Litter) ReaderMayKeep(path string) bool {
-	return IsRuntimes(path) || l.BesideState && (logDir.MatchString(path) || NamedLikeLog(path))
+	return l.BesideState && (isTemporary || logDir.MatchString(path) || NamedLikeLog(path))
 }
 
 // MayStayBehind reports whether a new image may start without a file, unless that [IsStore].
