@@ -19,7 +19,7 @@ the data. A start that runs such a job is no longer kept for comparing.
 
 **What it costs.** None of this was timed.
 
-- A job that [looks like a worker](bugs/a-failover-repeated-a-slow-seed.md) starts again if a failover interrupts it. A worker that exits with status 0 by itself stays down until its image or command changes, as it would under Docker.
+- A job that [is named like a worker](bugs/a-failover-repeated-a-slow-seed.md) starts again if a failover interrupts it. A worker that exits with status 0 by itself stays down until its image or command changes, as it would under Docker.
 - While such a job has not ended, a standby's container is not used, since that was made without reading the record.
 - New migrations in mounted `files` do not run a job whose image and command are the same. Such a job should go without `at_deploy`.
 - A job's writes outside the state, say to another service, are repeated if its release fails and is deployed again.

@@ -35,7 +35,7 @@ type composeSource struct {
 func (from composeSource) draft(cmd *cobra.Command, given starter, output string) (string, error) {
 	d, err := compose.Convert(cmd.Context(), from.files[0], compose.Options{
 		Web: from.web, Port: given.port, State: given.state, Images: from.images, Environ: os.Environ(),
-		Overrides: from.files[1:], RawPorts: given.rawPorts, Inspect: inspectBriefly,
+		Overrides: from.files[1:], RawPorts: given.rawPorts, Inspect: inspectIfReached,
 	})
 	if len(d.Refusals) > 0 && !from.force {
 		note(cmd, "What a spec cannot carry over from %s:", from.files[0])
@@ -73,11 +73,15 @@ func (from composeSource) draft(cmd *cobra.Command, given starter, output string
 	return text, private.write(cmd)
 }
 
-func inspectBriefly(ctx context.Context, ref string) (image.Declared, error) {
+// inspectIfReached gives up on a registry that does not respond, but waits for the layers of one that does.
+func inspectIfReached(ctx context.Context, ref string) (image.Declared, error) {
 	if !disk.Exists(ref) {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, inspectTimeout)
+		brief, cancel := context.WithTimeout(ctx, inspectTimeout)
 		defer cancel()
+		err := image.Reach(brief, ref)
+		if err != nil {
+			return image.Declared{}, err
+		}
 	}
 	return image.Inspect(ctx, ref)
 }

@@ -91,7 +91,7 @@ func TestInitFromComposeKeepsATmpfsOutOfTheState(t *testing.T) {
 	sh.run("init --compose $DIR/compose.yaml -o $DIR/driftwell.yaml", exitOK,
 		"tmpfs at /data/run is not carried over", "no longer store.local")
 	file := testkit.Must(readSpec(filepath.Join(sh.dir, "driftwell.yaml")))
-	const want = "[sidecars/db/db/locks app/data/pids] [/tmp /var/log /var/cache] [/var/log /var/cache]"
+	const want = "[sidecars/db/db/locks app/data/pids] [/tmp] []"
 	if got := fmt.Sprint(file.Scratch, file.RootScratch, file.Sidecars[0].RootScratch); got != want {
 		t.Errorf("scratch is %s, from:\n%s", got, file.text)
 	}
@@ -108,7 +108,8 @@ func TestInitFromComposeMakesNoScratchOfWhatMayHoldData(t *testing.T) {
 		"tmpfs: [/var/log, /run, /dev/shm]":             "[/var/log /var/cache]",
 	} {
 		besideShop(sh, job)
-		text := sh.run("init --compose $DIR/compose.yaml --name shop -o -", exitOK)
+		sh.writeImage("job.tar", []string{"/job"}, nil, nil)
+		text := sh.run("init --compose $DIR/compose.yaml --name shop -o - --image job=$DIR/job.tar", exitOK)
 		if got := testkit.Must(spec.Parse("", []byte(text))); fmt.Sprint(got.Sidecars[0].RootScratch) != want {
 			t.Errorf("%s gave:\n%s", job, text)
 		}

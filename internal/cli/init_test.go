@@ -121,9 +121,6 @@ func TestInitListsNoScratchWhereAFileOfTheImagePutsData(t *testing.T) {
 }
 
 func TestInitListsNoScratchWhereAFileOfARegistrysImagePutsData(t *testing.T) {
-	if testkit.KnownBug(t, "the data would be scratch") {
-		return
-	}
 	server := httptest.NewServer(registry.New())
 	defer server.Close()
 	ref := server.Listener.Addr().String() + "/kafka"

@@ -28,6 +28,9 @@ type example struct {
 }
 
 func inspect(_ context.Context, ref string) (image.Declared, error) {
+	if ref == "unknown" {
+		return image.Declared{}, os.ErrPermission
+	}
 	ports := map[string][]int{"shop": {8080}, "postgres": {5432}, "tools": {7000}}
 	commands := map[string][]string{
 		"shop-migrations": {"rails", "db:migrate"}, "old-migrations": {"/load"}, "loader": {"/load"},

@@ -4,8 +4,8 @@ package compose
 // `at_deploy`, whatever it runs: after a failover, a seed would erase what users have saved. One that never exits
 // never counts as done, and so is started every time.
 //
-// So is one that a failover interrupts. A service that seems to be a job is therefore awaited before any request. If
-// that guess is wrong, the deploy fails and names it.
+// So is one that a failover interrupts. A service is therefore awaited before any request, unless the file says that
+// it stays up. If it does not exit after all, the deploy fails and names it.
 
 import (
 	"regexp"
@@ -92,6 +92,13 @@ func (c *conversion) seemsToEnd(s *service) bool {
 	return isSingledOut || s.seemsJob() || namesLoader(append(earlier, s.Name, last)...)
 }
 
+// mayBeJob reports whether a service with no port could be one. A wrong no could repeat a seed on clients' data.
+func (c *conversion) mayBeJob(s *service) bool {
+	_, last := steps(s.program())
+	saysItStays := s.alwaysRestarts() || namesWorker(s.Name, last) || idles.MatchString(last) || s.hasHealthCheck()
+	return !saysItStays || c.seemsToEnd(s)
+}
+
 // outlastsItsJob reports whether a service with no port seems to do a job and then stay up.
 func (c *conversion) outlastsItsJob(s *service) bool {
 	earlier, last := steps(s.program())
@@ -109,7 +116,11 @@ func (c *conversion) judgeJob(s *service) {
 		c.refusef(s, "command", "It seems to do a job, and then does not exit, so each failover would repeat that. "+
 			"Have it exit, or give it `restart: always` if it is safe to repeat.")
 		c.makeJob(s, spec.RunUntilDone)
-	case c.seemsToEnd(s):
+	case c.mayBeJob(s) && !c.seemsToEnd(s) && s.declared == nil && s.Build == nil:
+		c.refusef(s, "restart", "Its image could not be read, so nothing shows whether it is a server or a job. "+
+			"Give it `restart: always` if it stays up, or `restart: \"no\"` if it exits.")
+		c.makeJob(s, spec.RunUntilDone)
+	case c.mayBeJob(s):
 		c.notef(s, "It is taken for a job, which must end before any request. If it stays up, give it `restart: always`.")
 		c.makeJob(s, spec.RunOnce)
 	default:

@@ -89,7 +89,7 @@ func TestNoRequestIsServedBeforeAJobHasEnded(t *testing.T) {
 	} {
 		examples[line] = example{services: shop + line, want: want}
 	}
-	examples["a policy that all share"] = example{want: "job runs until-done",
+	examples["a policy that all share"] = example{want: "job runs once",
 		services: "web: {image: shop, ports: ['80:8080'], restart: 'no'}\njob: {image: plain, restart: 'no'}"}
 	try(t, examples)
 }
@@ -113,15 +113,13 @@ func TestAJobThatIdlesAfterItsWorkIsRefused(t *testing.T) {
 				"\nfront: {image: plain, restart: always, depends_on: {job: {condition: service_healthy}}}"},
 		"a worker":        {services: job("command: sh -c '/seed.py && celery worker'"), refusal: neverExits},
 		"a pause":         {services: job("command: sh -c '/tables; sleep 5'"), want: atDeploys},
+		"an unread image": {services: shop + "job: {image: unknown}", refusal: "a server or a job"},
 		"no work":         {services: job("command: sleep infinity")},
 		"the user's word": {services: job("restart: always, command: sh -c 'cron; sleep infinity'")},
 	})
 }
 
 func TestASlowJobThatLooksLikeAWorkerEndsBeforeAnyRequest(t *testing.T) {
-	if testkit.KnownBug(t, `job runs until-done`) {
-		return
-	}
 	slow := example{services: shop + "job: {image: plain, command: /tables}"}
 	if got := summary(testkit.Must(slow.convert(t))); !strings.Contains(got, "job runs once") {
 		t.Error(got)

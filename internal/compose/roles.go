@@ -111,6 +111,11 @@ func (c *conversion) assignRole(s *service, listeners map[int]*service) {
 	c.Sleepless = c.Sleepless || mayBeWorker
 }
 
+// mayLackPort is false for a service that [conversion.listeningPort] is sure to find a port for.
+func (c *conversion) mayLackPort(s *service) bool {
+	return len(s.ports()) == 0 || len(s.namedPorts()) == 0 && s.replacesCommand() || c.seemsToEnd(s)
+}
+
 // followers returns the services that depend on the web service, directly or not, and the jobs that call it.
 func (c *conversion) followers() map[*service]bool {
 	found := map[*service]bool{}
@@ -125,7 +130,7 @@ func (c *conversion) followers() map[*service]bool {
 	}
 	visit(c.web)
 	for _, s := range c.services {
-		found[s] = found[s] || slices.Contains(s.needs, c.web) && !c.used(s) && c.seemsToEnd(s)
+		found[s] = found[s] || slices.Contains(s.needs, c.web) && !c.used(s) && c.mayBeJob(s) && c.mayLackPort(s)
 	}
 	return found
 }

@@ -13,7 +13,11 @@ import (
 const maxScannedBytes = 1 << 20
 
 // usualScratch returns the directories of logs and caches that nothing in the file points the service's data at.
+// An image that has not been read may keep its data in any.
 func (s *service) usualScratch(mounts []string) []string {
+	if s.declared == nil {
+		return nil
+	}
 	settings := []string{s.settingsText(), s.WorkingDir}
 	for _, file := range s.converted.Files {
 		mounts, settings = append(mounts, file.Path), append(settings, file.Text)
@@ -21,10 +25,7 @@ func (s *service) usualScratch(mounts []string) []string {
 			settings = append(settings, textsUnder(file.Source)...)
 		}
 	}
-	if s.declared != nil {
-		settings = slices.Concat(settings, s.declared.Settings())
-	}
-	return spec.UsualScratch(mounts, settings)
+	return spec.UsualScratch(mounts, slices.Concat(settings, s.declared.Settings()))
 }
 
 // textsUnder reads a small file, or each in a directory. One that cannot be read is left for the deploy to report.

@@ -13,6 +13,7 @@ func TestADirectoryThatMayHoldDataIsNotScratch(t *testing.T) {
 			files: map[string]string{"conf/kafka.conf": "log.dirs=/var/log/kafka\n"}},
 		"a config's": {services: web("configs: [a]"), want: onlyCache,
 			rest: "configs: {a: {content: 'dir /var/log/kafka'}}"},
+		"an image that is not yet built": {services: "web: {build: ., ports: ['80:8080']}", want: "has scratch []"},
 		"only a log": {services: web("volumes: ['./a.conf:/etc/a.conf']"), want: "has scratch [/var/log /var/cache]",
 			files: map[string]string{"a.conf": "access_log /var/log/nginx/access.log;\n"}},
 	})

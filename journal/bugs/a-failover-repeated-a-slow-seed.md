@@ -8,9 +8,11 @@ One that idles after its work, as with `seed.sh; sleep infinity`, ran at every f
 **Fix:** a service that seems to be a job, by its name, its command or `restart: "no"`, gets `run: once`, and so ends before any request. One that seems to
 do a job and then stay up is refused. A wrong guess fails the conversion or the deploy, and names the service.
 
-**What is left:** a job with no such sign looks like a worker. To start such a service at most once would stop every worker that has no `restart` at its first failover.
-To await it would fail each such deploy. Both were judged by reading.
+**Later:** a job with no such sign was still taken for a worker. The two wrong guesses differ: one repeats a seed on clients' data, and the other fails a deploy and names the service.
+So the default is now the second, and only a health check, a command that idles or a word such as `worker` says that a service stays up.
+That first made a job of a search server whose image could not be read, so `init` now refuses such a service and asks for its `restart`.
+To start every such service at most once would have stopped each worker at its first failover, in silence.
 
-**Cost:** the deploy waits for those jobs. A worker with a name such as `setup` needs `restart: always`.
+**Cost:** the deploy waits for those jobs. A worker with a name such as `mailer` needs `restart: always`.
 
-**Tests:** `TestNoRequestIsServedBeforeAJobHasEnded`, `TestAJobThatIdlesAfterItsWorkIsRefused`, and the expected failure `TestASlowJobThatLooksLikeAWorkerEndsBeforeAnyRequest`.
+**Tests:** `TestNoRequestIsServedBeforeAJobHasEnded`, `TestAJobThatIdlesAfterItsWorkIsRefused`, and `TestASlowJobThatLooksLikeAWorkerEndsBeforeAnyRequest`.

@@ -12,8 +12,6 @@ import (
 	"strings"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
-
-	"github.com/driftwell/driftwell/internal/disk"
 )
 
 // Declared is what an image's author says about running it.
@@ -30,7 +28,7 @@ type Declared struct {
 	WorkingDir string
 	// HealthCheck begins with CMD, CMD-SHELL or NONE, unless it is empty.
 	HealthCheck []string
-	// PathsInFiles are those under /var that its files of settings name. Only a local image has them read.
+	// PathsInFiles are those under /var that its files of settings name.
 	PathsInFiles []string
 }
 
@@ -39,8 +37,8 @@ func (d Declared) Settings() []string {
 	return append(slices.Concat(d.Command, d.Env, d.PathsInFiles), d.WorkingDir)
 }
 
-// Inspect reads the configuration of an image that [Pack] could read. It fetches
-// no layers from a registry. A command that is to replace the image's may name further files of settings.
+// Inspect reads the configuration of an image that [Pack] could read, and its files of settings, for which it fetches
+// every layer. A command that is to replace the image's may name further such files.
 func Inspect(ctx context.Context, ref string, command ...string) (declared Declared, err error) {
 	err = withImage(ctx, ref, runtime.GOARCH, func(img v1.Image) error {
 		file, err := img.ConfigFile()
@@ -59,12 +57,15 @@ func Inspect(ctx context.Context, ref string, command ...string) (declared Decla
 			}
 		}
 		slices.Sort(declared.Ports)
-		if disk.Exists(ref) {
-			declared.PathsInFiles, err = pathsInSettings(ctx, img, slices.Concat(declared.Command, command))
-		}
+		declared.PathsInFiles, err = pathsInSettings(ctx, img, slices.Concat(declared.Command, command))
 		return err
 	})
 	return declared, err
+}
+
+// Reach returns nil if an image is there to be read. It fetches no layers.
+func Reach(ctx context.Context, ref string) error {
+	return withImage(ctx, ref, runtime.GOARCH, func(v1.Image) error { return nil })
 }
 
 // withImage lends use the image that ref names.
