@@ -23,6 +23,9 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	set(headerTiming, formatTiming(a.Timing, took))
 	copyAppHeader(h, a.Header)
 	v.confineCookies(h)
+	if a.Status/100 == 3 {
+		v.numberRedirect(a.Status, h)
+	}
 	if a.Status != http.StatusSwitchingProtocols {
 		dismiss(h, v.r, v.draining)
 	}

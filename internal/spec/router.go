@@ -123,7 +123,7 @@ func (r *Router) routeAt(host string, req *http.Request) Route {
 	route := r.match(req.Method, host, sent)
 	if route == r.fallback {
 		return route
-	} else if (!route.Write || route.ByBody != nil) && overridesMethod(req) {
+	} else if (!route.Write || route.ByBody != nil) && (overridesMethod(req) || hasHopNumber(req.URL)) {
 		return r.fallback
 	}
 	for reading := range otherReadings(req.URL.Path) {

@@ -26,7 +26,13 @@ A client that begins again is replayed the same chain, numbers included.
 
 **Cost.** A redirect under a client's key costs one more sum of its request. A chain that loops by itself now runs up to 21 times, as it would with no key, and ends in 422.
 
-**What remains.** A read's `Location` gets no number, since a reader serves it with no ledger. Its gateway could add a constant, but only to every such redirect, and a second time round would loop again. That was not built.
-Nor was having the primary follow such reads itself. At the first response it lacks the cookies that this sets, and could send a client to the wrong page. At a replay it would change a saved response.
+**By way of a read.** A reader has no ledger, so it cannot number its `Location`. Its gateway now adds the number 0, if the client has sent a key and the target is a write.
+A constant alone would loop the second time round. So the primary numbers every hop after a numbered one, and a URL with a number is routed as a write. The rest of such a chain is thus served by the primary.
 
-**Tests.** `TestAChainOfRedirectsMayReturnToAURL`. `TestAChainOfRedirectsMayReturnToAURLByWayOfARead` is expected to fail.
+| Not chosen | Why |
+|---|---|
+| A random number at the gateway | A client that began again would get another, and run its write twice. |
+| Number each redirect from a write to a read | That would change the `Location` of every ordinary `POST` with a key. |
+| Have the primary follow such reads itself | At the first response it lacks the cookies that this sets. At a replay it would change a saved response. |
+
+**Tests.** `TestAChainOfRedirectsMayReturnToAURL`, `TestAChainOfRedirectsMayReturnToAURLByWayOfARead`, `TestOnlyAKeyedReadsRedirectToAWriteIsNumbered`.

@@ -3,34 +3,39 @@ package primary
 // A chain of redirects may come back to a URL. Its second request there would look just like a retry of the first, and
 // get the same saved redirect for ever. So the Location that leads back is given the number of its hop, in a query
 // parameter that the app never sees. A client that begins the chain again lacks that number until it gets that far.
+//
+// A read leaves no record, so its gateway gives one number to every redirect from there to a write. That tells only the
+// first return from a retry. So each hop after a numbered one is numbered too, which also makes it a write.
 
 import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
-const hopParameter = "driftwell-hop="
-
 // withoutHopNumber returns a request as the app is to see it.
 func withoutHopNumber(req *exchange.Request) *exchange.Request {
-	query, at := strings.IndexByte(req.URI, '?'), strings.LastIndex(req.URI, hopParameter)
-	isParameter := query >= 0 && at > query && (at == query+1 || req.URI[at-1] == '&')
-	if !isParameter {
-		return req
-	}
-	if _, err := strconv.ParseUint(req.URI[at+len(hopParameter):], 10, 8); err != nil {
+	uri, _, found := spec.CutHopNumber(req.URI)
+	if !found {
 		return req
 	}
 	plain := *req
-	plain.URI = req.URI[:at-1]
+	plain.URI = uri
 	return &plain
+}
+
+// asReadsLeadTo returns a request without the number that a gateway adds to a read's redirect.
+func asReadsLeadTo(req *exchange.Request) *exchange.Request {
+	if _, number, _ := spec.CutHopNumber(req.URI); number != spec.AfterRead {
+		return req
+	}
+	return withoutHopNumber(req)
 }
 
 // numberLoop adds that number to a redirect, if to follow it would repeat a request of the attempt's chain.
@@ -51,15 +56,12 @@ func (p *Primary) numberLoop(a *attempt, req *exchange.Request, response *exchan
 		mismatch, err := p.mismatch(next, sum, earlier)
 		return err == nil && mismatch != exchange.KeyReused // Its cookies may have changed on the way.
 	}
-	// A hop that has a number leaves no fingerprint without one, and the earlier ones may have had other credentials.
-	leadsToItself := next.Method == plain.Method && next.URI == plain.URI
-	if err != nil || !leadsToItself && !repeats(a.Fingerprint) && !slices.ContainsFunc(a.earlierHops, repeats) {
+	followsNumber, leadsToItself := plain != req, next.Method == plain.Method && next.URI == plain.URI
+	mayLoop := followsNumber || leadsToItself || repeats(a.Fingerprint) || slices.ContainsFunc(a.earlierHops, repeats)
+	if err != nil || !mayLoop {
 		return
 	}
-	if target.RawQuery != "" || target.ForceQuery {
-		target.RawQuery += "&"
-	}
-	target.RawQuery += hopParameter + strconv.Itoa(len(a.earlierHops)+1)
+	spec.AddHopNumber(target, len(a.earlierHops)+1)
 	response.Header.Set("Location", target.String())
 }
 

@@ -259,18 +259,19 @@ func TestOnlyAHopsNumberIsHiddenFromTheApp(t *testing.T) {
 	}
 }
 
-// The read's Location passes no primary's ledger, so it has no number.
+// The gateway of the read adds the zero.
 func TestAChainOfRedirectsMayReturnToAURLByWayOfARead(t *testing.T) {
-	if testkit.KnownBug(t, `"replayed .*want ""`) {
-		return
-	}
 	withRig(t, func(r *rig) {
 		r.reads = []spec.Read{{Match: "GET /back"}}
 		r.failOver()
-		r.expectRedirect("GET", "/there", "", "/back")
-		read := r.send(t.Context(), &exchange.Request{Method: "GET", URI: "/back"})
-		r.expect(read, "")
-		r.expect(r.sendKeyed("a", "GET", read.response.Header.Get("Location")), "")
+		for _, outcome := range []string{"", "replayed "} { // Its client begins again, and nothing runs twice.
+			r.expectRedirect("GET", "/there", outcome, "/back")
+			r.expectRedirect("GET", "/there?driftwell-hop=0", outcome, "/back?driftwell-hop=2")
+			r.expectRedirect("GET", "/back?driftwell-hop=2", outcome, "/there?driftwell-hop=3")
+			r.expectRedirect("GET", "/there?driftwell-hop=3", outcome, "/back?driftwell-hop=4")
+			r.expect(r.sendKeyed("a", "GET", "/old?driftwell-hop=0"), "key-reused")
+			r.failOver()
+		}
 	})
 }
 
