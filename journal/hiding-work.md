@@ -45,7 +45,15 @@ So it did on 0.4.0. That was one run of each, and no reader had an event.
 
 ## What remains
 
-Any message from the app counts as the reply, so a broadcast or the first of two pipelined replies ends the hiding early. What follows is background work, which no cut can show.
-`TestNoReaderIsShownHalfOfTheSecondOfTwoPipelinedMessages` is expected to fail. To count replies was weighed and not built: a port's bytes show no boundaries, a broadcast would still count,
-and one message that needs no reply would hide every cut until its connection closed.
-A message whose client has left hides cuts for one `request_timeout`.
+At first any message from the app counted as the reply, so a broadcast, or the first of two pipelined replies, ended the hiding early. A message now counts as work until its connection ends
+(`TestNoReaderIsShownHalfOfTheSecondOfTwoPipelinedMessages`), and for one `request_timeout` more if its client ends it. So snapshot readers get no new cut while any client that has spoken stays connected.
+
+| Not chosen | Why |
+|---|---|
+| Count replies | A port's bytes show no boundaries, and a broadcast would still count. |
+| Take a change after the reply for more work | The app may make that change before the relay has read its reply. |
+
+**A background job cannot be hidden.** Take two apps that each write a file during a request, reply, and sleep. One has finished. The other holds a lock in memory, and will write a second file later.
+Up to then both have made the same system calls, on the same files. A reader must answer for the first, or no write would ever reach one, and so it answers for the second.
+Only the primary can tell them apart, by running the read. To wait for still files, or to give up readers once the app has been seen to work unasked, would miss just this case. The latter would also take readers from every store that compacts in the background.
+So this is part of what a tenant vouches for with `readers`, and [the guarantees](../docs/guarantees.md#the-app-is-a-black-box) state it.

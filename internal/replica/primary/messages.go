@@ -1,7 +1,8 @@
 package primary
 
-// A client's message on a port or a WebSocket may begin a write, and nothing says whether it has. For readers' sake
-// it counts as work until the app next sends something on that connection.
+// A client's message on a port or a WebSocket may begin a write, and nothing says whether it has. Nor does anything
+// say when that is over: what the app sends next may be a broadcast, or its reply to an earlier message. So for
+// readers' sake it counts as work until the connection ends.
 
 import (
 	"bytes"
@@ -20,26 +21,26 @@ import (
 // watchedMessages is the app's end of such a connection.
 type watchedMessages struct {
 	stream.Conn
-	// These take each piece that goes to the app or comes from it, and say whether it has any part of a message.
-	asks, replies func(piece []byte) bool
-	begin         func() (end func())
+	// asks takes each piece that goes to the app, and says whether it has any part of a message.
+	asks  func(piece []byte) bool
+	begin func() (end func())
 	// timeout is how long the app is taken to work on after its client has left, since nothing will show its end.
 	timeout time.Duration
 
 	mu sync.Mutex
-	// end is set while a message has had no reply.
+	// end is set from the first message on.
 	end func()
 }
 
 func (p *Primary) watchPort(current *run, conn stream.Conn) stream.Conn {
 	hasBytes := func(piece []byte) bool { return len(piece) > 0 }
-	return p.watchMessages(current, conn, hasBytes, hasBytes)
+	return p.watchMessages(current, conn, hasBytes)
 }
 
 // watchWebSocket passes over pings, pongs and closes.
 func (p *Primary) watchWebSocket(current *run, uri string, conn stream.Conn) stream.Conn {
 	requests := &socketScanner{isEngineIO: isEngineIO(uri)}
-	return p.watchMessages(current, conn, requests.hasData, new(socketScanner).hasData)
+	return p.watchMessages(current, conn, requests.hasData)
 }
 
 // isEngineIO reports whether a WebSocket at that URI speaks the protocol beneath Socket.IO.
@@ -49,12 +50,12 @@ func isEngineIO(uri string) bool {
 	return values.Has("EIO") && values.Get("transport") == "websocket"
 }
 
-func (p *Primary) watchMessages(current *run, conn stream.Conn, asks, replies func([]byte) bool) stream.Conn {
+func (p *Primary) watchMessages(current *run, conn stream.Conn, asks func([]byte) bool) stream.Conn {
 	if !p.viewer.cfg.HasReaders {
 		return conn
 	}
 	return &watchedMessages{
-		Conn: conn, asks: asks, replies: replies, timeout: p.cfg.Spec.Limits.RequestTimeout,
+		Conn: conn, asks: asks, timeout: p.cfg.Spec.Limits.RequestTimeout,
 		begin: func() func() { return p.viewer.beginMessage(current) },
 	}
 }
@@ -63,7 +64,7 @@ func (c *watchedMessages) Unwrap() stream.Conn { return c.Conn }
 
 func (c *watchedMessages) Write(piece []byte) (int, error) {
 	c.mu.Lock()
-	if c.asks(piece) && c.end == nil && c.begin != nil {
+	if c.end == nil && c.begin != nil && c.asks(piece) {
 		c.end = c.begin()
 	}
 	c.mu.Unlock()
@@ -72,13 +73,15 @@ func (c *watchedMessages) Write(piece []byte) (int, error) {
 
 func (c *watchedMessages) Read(piece []byte) (int, error) {
 	n, err := c.Conn.Read(piece)
+	if !errors.Is(err, io.EOF) {
+		return n, err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	isReply := c.replies(piece[:n]) || errors.Is(err, io.EOF)
-	if isReply && c.end != nil {
+	if c.end != nil {
 		c.end()
-		c.end = nil
 	}
+	c.begin, c.end = nil, nil
 	return n, err
 }
 
@@ -95,7 +98,6 @@ func (c *watchedMessages) Close() error {
 // socketScanner follows the frames in one direction of a WebSocket.
 type socketScanner struct {
 	// isEngineIO passes over the messages of one character too. In that protocol they are heartbeats, or carry nothing.
-	// Its client answers each of the app's, so some message would always be waiting for a reply.
 	isEngineIO bool
 	// head is the part of a frame's head that has come, and payloadBytes what is left of the last frame.
 	head         []byte

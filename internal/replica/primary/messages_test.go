@@ -46,7 +46,7 @@ func TestNoReaderIsShownHalfOfWhatAPortsMessageBegan(t *testing.T) {
 		r.changeUnasked("half")
 		r.expectShown(toNone)
 		r.expectReminder()
-		testkit.Must(io.WriteString(app, "done"))
+		testkit.Check(r.t, app.Close())
 		r.expectShown(toAll)
 	})
 }
@@ -63,7 +63,7 @@ func TestAMessageWhoseClientHasLeftHidesCutsForARequestTimeout(t *testing.T) {
 	})
 }
 
-func TestOnlyAWebSocketsDataFramesBeginAndEndWork(t *testing.T) {
+func TestOnlyAWebSocketsDataFramesBeginWork(t *testing.T) {
 	withSnapshots(t, func(r *rig) {
 		opening := r.post("a", "/socket")
 		r.expect(opening, "")
@@ -78,7 +78,10 @@ func TestOnlyAWebSocketsDataFramesBeginAndEndWork(t *testing.T) {
 		testkit.Check(r.t, ws.WriteFrame(app, ws.NewPingFrame([]byte("alive?"))))
 		r.changeUnasked("half")
 		r.expectShown(toNone)
-		testkit.Check(r.t, ws.WriteFrame(app, ws.NewTextFrame([]byte("done"))))
+		testkit.Check(r.t, ws.WriteFrame(app, ws.NewTextFrame([]byte("a broadcast"))))
+		r.changeUnasked("more")
+		r.expectShown(toNone)
+		testkit.Check(r.t, app.Close())
 		r.expectShown(toAll)
 	})
 }
@@ -108,9 +111,6 @@ func TestASocketIOHeartbeatIsNoWork(t *testing.T) {
 
 // A broadcast looks the same: nothing says which message, if any, the app is replying to.
 func TestNoReaderIsShownHalfOfTheSecondOfTwoPipelinedMessages(t *testing.T) {
-	if testkit.KnownBug(t, "the last cut is for") {
-		return
-	}
 	withSnapshots(t, func(r *rig) {
 		client, app := r.openPort()
 		defer client.Close()
@@ -157,7 +157,7 @@ func TestLiveReadersHeedAMessageOnlyOnceTheAppHasWorkedWithoutALock(t *testing.T
 
 		r.changeUnasked("half")
 		r.expectShown(toNone)
-		testkit.Must(io.WriteString(app, "done"))
+		testkit.Check(r.t, app.Close())
 		r.expectShown(toSnapshots)
 	})
 }

@@ -19,7 +19,7 @@ type Cut struct {
 	// run is the last that had become healthy. The cut may hold less than a later one has done.
 	run                  *Run
 	begun, messagesBegun int
-	// hasMessage says that one awaited a reply.
+	// hasMessage says that the app may have been at work on one.
 	hasMessage bool
 	// owesReport and endsHiding are the reasons for [Cut.NeedsReport], and wasMidWork is as in the Judge.
 	owesReport, endsHiding, wasMidWork bool
@@ -68,7 +68,7 @@ type Actions struct {
 	NewHold error
 	// LockIsKept has the tenant told that a write lock is keeping all cuts from readers.
 	LockIsKept bool
-	// WorkLasts is the same for a message that gets no reply, or a response that does not end.
+	// WorkLasts is the same for a connection with messages, or a response that does not end.
 	WorkLasts bool
 }
 

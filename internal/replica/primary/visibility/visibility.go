@@ -76,7 +76,7 @@ type Run struct {
 	// What a message makes it do cannot be told from the work of a write that overlaps it.
 	hadSocket bool
 	asleep    bool
-	// messages counts those that await a reply, and messagesBegun all that it has been sent.
+	// messages counts its open connections that have brought one, and messagesBegun all that ever have.
 	messages, messagesBegun int
 	// toldOfLock is set once the tenant has been told that it keeps a write lock, and toldOfWork likewise for
 	// [Actions.WorkLasts].
@@ -86,10 +86,10 @@ type Run struct {
 // OpenedSocket notes a WebSocket, or a connection to a port.
 func (r *Run) OpenedSocket() { r.hadSocket = true }
 
-// BeginMessage must come before a client's message on a port or a WebSocket reaches the app.
+// BeginMessage must come before a client's first message on a port or a WebSocket reaches the app.
 func (r *Run) BeginMessage() { r.messages, r.messagesBegun = r.messages+1, r.messagesBegun+1 }
 
-// EndMessage notes the app's reply. If that leaves none open, the caller must ask for a cut.
+// EndMessage notes the end of that connection. If that leaves none open, the caller must ask for a cut.
 func (r *Run) EndMessage() (wasLast bool) {
 	r.messages--
 	return r.messages == 0
@@ -194,13 +194,13 @@ func (j *Judge) EndWrite(now time.Duration, r *Run, status int) (watchRecovery b
 // IsHiding reports whether the last cut was kept from readers.
 func (j *Judge) IsHiding() bool { return !j.reported.Quiet }
 
-// HidesForMessages reports whether no cut can be quiet until the app has replied to some message.
+// HidesForMessages reports whether no cut can be quiet until some connection that has brought a message ends.
 func (j *Judge) HidesForMessages(last *Run) bool {
 	return last != nil && last.messages > 0 && j.heedsMessages(last)
 }
 
 // heedsMessages is false while live readers are in use. The tenant has vouched that file locks then show all work, and
-// a change without one brings a hold. Many messages never get a reply, and would cost such an app its near reads.
+// a change without one brings a hold. To heed messages too would cost such an app its near reads.
 func (j *Judge) heedsMessages(last *Run) bool { return !j.cfg.Live || j.HoldReason(last) != nil }
 
 // WantsCutAfterStart reports whether a run that has just become healthy needs a cut, though it may have changed
