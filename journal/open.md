@@ -14,18 +14,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left).
 - **So can the second start in a row that is killed for its time:** `TestASaveOutlivesManyStartsThatAreKilledForTheirTime`. [A long recovery needs that commit](uncut-starts.md#a-start-that-runs-out-of-time).
-- **A failed release leaves its writes to the old one if it has called the outside:** `TestAFailedTrialStartThatHasCalledOutLeavesNoWrite`. [Each other choice](outbound-calls.md#starts) repeats a call, or keeps an app from starting.
 - **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
-
-### Readers and layers
-
-- **A reader answers after it has added to a log outside `state`:** `TestAReaderDoesNotAnswerOnceItHasAddedToALog`. To refuse would take readers from every app that logs outside `scratch` ([the excuses](bugs/litter-hid-data.md)).
-- **A live reader's stores into litter of its start go unnoticed:** `TestALiveReaderDoesNotAnswerOnceItHasStoredIntoLitterOfItsStart`. To try: compare those files after each answer, as [others are](layers.md#what-it-misses).
-
-### Specs from `init`
-
-- [A job with no sign of being one](bugs/a-failover-repeated-a-slow-seed.md) looks like a worker: `TestASlowJobThatLooksLikeAWorkerEndsBeforeAnyRequest`.
-- [A setting in a file of a registry's image](bugs/init-made-scratch-of-too-much.md) does not keep a directory out of `scratch`: `TestInitListsNoScratchWhereAFileOfARegistrysImagePutsData`.
 
 ### Former members
 
@@ -65,10 +54,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Requests
 
-- **A reader can show half of background work:** `TestNoReaderIsShownHalfOfTheSecondOfTwoPipelinedMessages`. [A bare server need not](stated-limits.md#what-stays-a-known-issue), and [no cut shows such work](hiding-work.md#what-remains).
 - **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
-- **A key does not outlast redirects that return to a URL [by way of a read](bugs/a-chain-of-redirects-that-returned-looped.md):** `TestAChainOfRedirectsMayReturnToAURLByWayOfARead`.
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). One name for all tokens gave a wrong answer.

@@ -27,7 +27,7 @@ Three things are wanted: the app starts, no call rests on state that is undone, 
 | Let the call leave uncommitted, as 0.4.0 did | the second | On 0.4.0, `TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall` finds one charge and no record of it. |
 | Hold calls until the release is healthy, as for `uses` | the first | Not built. Such an app would need a change to its spec. |
 | Refuse calls in the trial of a release that passed its rehearsal without them | the first, in part | Not built. An app that fetches something once as it starts, and carries on if it cannot, would lack it after every deploy. |
-| Cut the trial for the call | the third | Chosen. `TestAFailedTrialStartThatHasCalledOutLeavesNoWrite` is an expected failure. |
+| Cut the trial for the call | the third | Chosen, and [the old release then waits](#the-old-release-waits). |
 
 These narrow what is given up:
 
@@ -53,6 +53,19 @@ The promise of at most one call decides it. A repeated charge cannot be taken ba
 
 `--force` used to imply `calls_at_start`. It no longer does, since whoever forces past one check has not agreed to that.
 That left no way to roll back to a first release, which needs no such key. So a rollback now goes by the current release's key too.
+
+### The old release waits
+
+The table lacks a fourth thing that can be given up: that the old release goes on at once. Take a release that marks a mail as sent, and one that migrates a table. Each then calls, and fails on the reply.
+The first needs its write kept, and the second needs the old code kept from it. They look alike, so the one course that suits both is to keep the write and not run the old code.
+
+The cut that commits such writes also marks the pending release (`Release.LeftWrites`). No primary starts the current release's app while a later one has that mark, so a failover in mid-trial is covered too.
+The commit that records the failure begins a release that stops the service, so that `status`, clients and `start` see an ordinary stop. A start that had written nothing, a restart, and a spec with `calls_at_start` go on as before.
+
+We first meant the new release to take over at its call, as it does for a new state directory. But its check for a wrong `state` comes only once it is healthy, and a failover would have skipped that.
+
+The price is an outage after such a failed deploy, as on one server, until somebody chooses. Until the stop has committed, the old release's readers can still be shown those writes.
+Tests: `TestATrialStartsWritesCommitOnlyWithWordOfThem`, `TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall`.
 
 ## What it costs
 

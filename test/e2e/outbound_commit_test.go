@@ -104,17 +104,28 @@ func TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall(t *testing.T)
 
 	expectFailure(c, deployArgs(c, failing), "in its rehearsal")
 	says(t, s.Expect("200", "london-1", "GET /", ""), "0")
-	expectFailure(c, deployArgs(c, failing, "--skip-rehearsal"), "goes on serving", "had called the outside")
+	startAnyway := func() {
+		t.Helper()
+		s.Expect("503 stopped", "london-1", "GET /", "")
+		c.Run("start", s.Name)
+	}
+	expectFailure(c, deployArgs(c, failing, "--skip-rehearsal"), "has stopped the service", "had called the outside")
+	startAnyway()
 	if notes := s.Expect("200", "london-1", "GET /", "").Body; notes != "1" || heard.of("/charge") != 1 {
 		t.Errorf("the old release finds %s notes of %d charges", notes, heard.of("/charge"))
 	}
 
 	wider := failing.With(rig.Spec{"state": []string{"/data", "/more"}})
-	expectFailure(c, deployArgs(c, wider, "--skip-rehearsal"), "goes on serving", "had called the outside")
+	expectFailure(c, deployArgs(c, wider, "--skip-rehearsal"), "is stopped", "had called the outside")
+	startAnyway()
 	notes, _ := strconv.Atoi(s.Expect("200", "london-1", "GET /", "").Body)
 	if charges := heard.of("/charge"); charges < 2 || notes < charges {
 		t.Errorf("the old code finds %d notes of %d charges", notes, charges)
 	}
+
+	agreed := failing.With(rig.Spec{"calls_at_start": true})
+	expectFailure(c, deployArgs(c, agreed, "--skip-rehearsal", "--force"), "goes on serving", "had called the outside")
+	s.Expect("200", "london-1", "GET /", "")
 }
 
 func TestAFreshRestartThatCallsOutAndFailsDoesNotPassForUndone(t *testing.T) {

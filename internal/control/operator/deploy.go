@@ -95,7 +95,7 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 		switch {
 		case !known || asked != recordedIn && r.Request != request.ID: // A recovery may have kept it. Otherwise the number is another release's.
 			return Deployed{}, fmt.Errorf("%s no longer knows of this deploy, as happens if it is deleted or recovered meanwhile; `driftwell releases %[1]s` shows what it runs", name)
-		case r.State == release.Failed:
+		case r.State == release.Failed && !isGoingBack:
 			return Deployed{}, now.failure(r)
 		case r.Failure != "" && !accepted.Unchanged && !isGoingBack:
 			return Deployed{}, failureAfterTakeover(name, r, back)
@@ -124,6 +124,9 @@ func failureAfterTakeover(name string, r, back release.Release) error {
 	outcome := "It had rearranged the files and made a call, so it has taken over all the same; " +
 		"deploy a correction, or use `driftwell rollback " + name + " --force`"
 	switch {
+	case back.State == release.Current && back.Spec.Stopped:
+		outcome = fmt.Sprintf("It had called the outside, so what it had written stays. The earlier code is back as "+
+			"release %d, and is stopped. %s", back.Number, waysOn(name, "start"))
 	case back.State == release.Current:
 		outcome = fmt.Sprintf("It had called the outside, so what it had written stays. "+
 			"The earlier code goes on serving, as release %d", back.Number)
@@ -132,6 +135,12 @@ func failureAfterTakeover(name string, r, back release.Release) error {
 	}
 	err := fmt.Errorf("release %d does not start: %s. %s", r.Number, r.Failure, outcome)
 	return &AppError{Err: err, Output: r.Output}
+}
+
+// waysOn follows the failure of a release that has left writes.
+func waysOn(name, command string) string {
+	return fmt.Sprintf("Deploy a correction, or undo those writes with `driftwell restore %[1]s --at TIME`, or run "+
+		"`driftwell %[2]s %[1]s` if the earlier code can go on with them", name, command)
 }
 
 func (h HistoryReply) warningsOf(r release.Release, accepted ReleaseReply) []string {
@@ -143,10 +152,16 @@ func (h HistoryReply) warningsOf(r release.Release, accepted ReleaseReply) []str
 
 func (h HistoryReply) failure(r release.Release) error {
 	current, outcome := h.History.Current(), "goes on serving"
-	if current.Spec.Stopped {
+	why := strings.Join(append([]string{r.Failure}, h.Warnings[r.Number]...), ". Warning: ")
+	stop, _ := h.History.WayBackFrom(r)
+	switch {
+	case stop.State == release.Current:
+		outcome, why = "has stopped the service", why+". "+waysOn(current.Spec.Name, "start")
+	case h.History.HasLeftWrites():
+		outcome, why = "does not run on its writes", why+". "+waysOn(current.Spec.Name, "restart")
+	case current.Spec.Stopped:
 		outcome = "stays stopped"
 	}
-	why := strings.Join(append([]string{r.Failure}, h.Warnings[r.Number]...), ". Warning: ")
 	err := fmt.Errorf("release %d failed, and release %d %s: %s", r.Number, current.Number, outcome, why)
 	return &AppError{Err: err, Output: r.Output}
 }

@@ -108,6 +108,9 @@ type Release struct {
 	AwaitsInheritance bool `json:"awaits_inheritance,omitempty"`
 	// Attempts counts the times that a primary has taken it up.
 	Attempts int `json:"attempts,omitempty"`
+	// LeftWrites marks a release whose first start had writes committed for a call to the outside, though its tenant
+	// has not said that the release before can go on with them. See [History.HasLeftWrites].
+	LeftWrites bool `json:"left_writes,omitempty"`
 	// Failure is why it failed, and Output the last that its app printed.
 	Failure string   `json:"failure,omitempty"`
 	Output  []string `json:"output,omitempty"`

@@ -19,6 +19,31 @@ func (r Release) MayCallAtStart(current Release) bool {
 	return r.Spec.CallsAtStart || inheritsKey || r.HasAppOf(current)
 }
 
+// LeaveWrites sets [Release.LeftWrites] in the release of that number, if it is pending.
+func (b History) LeaveWrites(number id.Release) History {
+	return b.changePending(number, func(_ History, r *Release) { r.LeftWrites = true })
+}
+
+// HasLeftWrites reports whether the state has writes of a later release than the current one. The current one's app
+// could misread or overwrite them, so it must not run until a command has brought another release.
+func (b History) HasLeftWrites() bool {
+	current := b.Current().Number
+	return slices.ContainsFunc(b, func(r Release) bool { return r.LeftWrites && r.Number > current })
+}
+
+// StopAfter begins a release that stops the service, if the newest has failed and left writes. An instance's releases
+// come only from its service, so it just waits for the next.
+func (b History) StopAfter(failed id.Release, now time.Time) History {
+	newest := b[len(b)-1]
+	hasFailed := newest.Number == failed && newest.State == Failed
+	current := b.Current()
+	if !hasFailed || !b.HasLeftWrites() || current.Spec.HasInstances() {
+		return b
+	}
+	begun, _, _ := b.Begin(Request{ID: newest.backID(), Power: Stop}, now) // A refusal changes nothing.
+	return begun
+}
+
 // FailAfterTakeover notes that the first start of the current release has failed, though it stays current.
 func (b History) FailAfterTakeover(number id.Release, why string, output []string) History {
 	b = slices.Clone(b)
@@ -29,12 +54,14 @@ func (b History) FailAfterTakeover(number id.Release, why string, output []strin
 }
 
 // GoBack begins a release with the code and secrets of old, if the one that has failed is current and the newest.
-// It is forced, since it gives up the directories that the failed one has added.
+// It is forced, since it gives up the directories that the failed one has added. It is stopped, unless the tenant has
+// said that the old code can go on with what the failed one wrote.
 func (b History) GoBack(failed id.Release, old Release, now time.Time) History {
 	current := b[len(b)-1]
 	if current.Number != failed || current.State != Current {
 		return b
 	}
+	old.Spec.Stopped = old.Spec.Stopped || !current.MayCallAtStart(old)
 	isOld := func(name string) bool { return old.Secrets[name] != nil }
 	request := Request{
 		ID: current.backID(), Reason: fmt.Sprint(ReasonRollback, old.Number), Code: &old.Code,
@@ -44,7 +71,7 @@ func (b History) GoBack(failed id.Release, old Release, now time.Time) History {
 	return begun
 }
 
-// WayBackFrom returns the release that [History.GoBack] has begun after a failed one.
+// WayBackFrom returns the release that [History.GoBack] or [History.StopAfter] has begun after a failed one.
 func (b History) WayBackFrom(failed Release) (Release, bool) {
 	return b.last(func(r Release) bool { return r.Request == failed.backID() })
 }

@@ -131,17 +131,24 @@ func TestATrialStartOnANewLayoutTakesOverBeforeItsCallLeaves(t *testing.T) {
 	})
 }
 
-func TestAFailedTrialStartThatHasCalledOutLeavesNoWrite(t *testing.T) {
-	if testkit.KnownBug(t, "the committed state has \"half migrated\"") {
-		return
+func TestATrialStartsWritesCommitOnlyWithWordOfThem(t *testing.T) {
+	for _, note := range []string{"", "half migrated"} {
+		withRig(t, func(r *rig) {
+			r.failTrial()
+			if note != "" {
+				r.note(note)
+			}
+			r.callThrough(r.primary.HoldOutbound).say("hello")
+			<-r.primary.Done()
+			r.expectCommittedNote(note)
+			view, word := r.volume.View(), ""
+			defer view.Close()
+			err := systemfile.DeployJobs.Load(view, &word)
+			if hasWord := err == nil; hasWord != (note != "") {
+				r.t.Errorf("beside the note %q, the word is %q, %v", note, word, err)
+			}
+		})
 	}
-	withRig(t, func(r *rig) {
-		r.failTrial()
-		r.note("half migrated")
-		r.callThrough(r.primary.HoldOutbound).say("hello")
-		<-r.primary.Done()
-		r.expectCommittedNote("")
-	})
 }
 
 // migrate writes a megabyte a second, until stop is called or the primary ends.

@@ -29,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -175,7 +176,8 @@ func (r *rig) failOver() {
 		Last:    entry.Moment{Quiet: !r.unquiet, Locks: r.lastLocks},
 		Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		CallsOnTrial: r.callsOnTrial, TakesOverAtCall: r.takesOverAtCall,
-		Gate: r.gate, HungStart: r.hungStart,
+		LeavesWrites: func() error { return systemfile.DeployJobs.Store(head, "left") },
+		Gate:         r.gate, HungStart: r.hungStart,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{

@@ -39,6 +39,8 @@ type trial struct {
 	changesAtStart           uint64
 	seenBytes                int64
 	hasWaited, hasLeftWrites bool
+	// hasSaidSo is set once [Config.LeavesWrites] has been called.
+	hasSaidSo bool
 }
 
 // awaitTrial holds back the first cut until the app's first run is healthy.
@@ -80,10 +82,31 @@ func (p *Primary) cutForCalls() (failure, err error) {
 		case p.cfg.TakesOverAtCall:
 			return nil, nil
 		default:
-			err = p.commits.doTasks(p.trial.call.Swap(nil).isUncut)
+			err = p.cutTrial()
 		}
 	}
 	return nil, err
+}
+
+// cutTrial takes the cut that a call has asked for, and has it say whether it leaves writes to the old release.
+func (p *Primary) cutTrial() error {
+	call := p.trial.call.Swap(nil)
+	if p.cfg.CallsOnTrial || p.trial.hasSaidSo {
+		return p.commits.doTasks(call.isUncut)
+	}
+	if !p.trial.hasLeftWrites {
+		err := p.commits.doTasks(call.isUncut)
+		if err != nil || p.cfg.Mount.Changes() == p.trial.changesAtStart {
+			return err
+		}
+		p.trial.hasLeftWrites, call = true, p.holdCall(false).sharedHold // The app wrote just as it was being cut.
+	}
+	p.trial.hasSaidSo = true
+	err := p.cfg.LeavesWrites()
+	if err != nil {
+		return err
+	}
+	return p.commits.doTasks(call.isUncut)
 }
 
 // NoteCall must be told of each service that the app connects to.

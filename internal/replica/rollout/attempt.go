@@ -57,12 +57,17 @@ func (r *Rollout) conclude(pending release.Release, last error) error {
 		return err
 	}
 	if err := r.edit(func(h release.History) (release.History, error) {
-		return h.Fail(pending.Number, failure.Error(), failure.Output), nil
+		return h.Fail(pending.Number, failure.Error(), failure.Output).StopAfter(pending.Number, r.cfg.Now()), nil
 	}); err != nil {
 		return err
 	}
 	if ended, _ := r.history().Find(pending.Number); ended.State == release.Failed {
-		r.cfg.Sandbox.Record("release-failed", fmt.Sprintf("release %d failed, so release %d goes on: %v", pending.Number, r.history().Current().Number, failure))
+		outcome := "goes on"
+		if r.history().HasLeftWrites() {
+			outcome = "does not run on the writes that it has left"
+		}
+		r.cfg.Sandbox.Record("release-failed", fmt.Sprintf("release %d failed, so release %d %s: %v",
+			pending.Number, r.history().Current().Number, outcome, failure))
 	}
 	return nil
 }
