@@ -107,17 +107,19 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() s
 
 // takeRoom reports whether a write of that size would return at once. Asking costs a system call, so
 // several small writes share the room that one of frameBufferBytes could have had.
-func (w *frameWriter) takeRoom(bytes int) bool {
+func takeRoom(bytes int, roomBytes *int, hasRoom func() bool) bool {
 	cost := bytes + packetOverheadBytes
-	if cost > w.roomBytes {
-		if bytes > frameBufferBytes || !w.hasRoom() {
+	if cost > *roomBytes {
+		if bytes > frameBufferBytes || !hasRoom() {
 			return false
 		}
-		w.roomBytes = frameBufferBytes + packetOverheadBytes
+		*roomBytes = frameBufferBytes + packetOverheadBytes
 	}
-	w.roomBytes -= cost
+	*roomBytes -= cost
 	return true
 }
+
+func (w *frameWriter) takeRoom(bytes int) bool { return takeRoom(bytes, &w.roomBytes, w.hasRoom) }
 
 // queue needs mu.
 func (w *frameWriter) queue(head, body []byte) {

@@ -26,7 +26,7 @@ const (
 
 var errSuperseded = errors.New("a later session has taken over")
 
-// Send queues msg for a node and takes it over. It never blocks, and gives no
+// Send sends msg to a node and takes it over. It never blocks, and gives no
 // word of delivery. Messages are dropped when the node goes down, when it stays
 // down for a second, and when too many wait; those that arrive do so in the
 // order in which they were sent to their topic.
@@ -35,7 +35,7 @@ func (m *Mesh) Send(to id.Node, topic string, msg []byte) { m.SendFor("", to, to
 // SendFor is [Mesh.Send] for a tenant, all of whose topics together leave room for others' messages.
 func (m *Mesh) SendFor(tenant id.Tenant, to id.Node, topic string, msg []byte) {
 	if r := m.remote(to); r != nil {
-		r.outbox.put(tenant, topic, msg)
+		r.outbox.send(tenant, topic, msg)
 		r.interest.markActive()
 	}
 }
@@ -70,30 +70,17 @@ func (s *session) sendMessages() error {
 		return context.Cause(ctx)
 	}
 
-	var frame wire.Writer
-	frame.Fixed64(s.remote.mesh.boot)
-	frame.Uint(s.remote.mesh.sessions.Add(1))
+	var hello wire.Writer
+	hello.Fixed64(s.remote.mesh.boot)
+	hello.Uint(s.remote.mesh.sessions.Add(1))
 	s.remote.outbox.expire(keepUnsent)
-	var framed []byte
-	for topics := (topicEncoder{}); ; {
-		framed = appendFrame(framed[:0], nil, frame)
-		if _, err := h.conn.Write(framed); err != nil {
-			broken(err)
-		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		batch := s.remote.outbox.take()
-		if batch == nil {
-			if max(cap(frame), cap(framed)) > frameBufferBytes { // an idle connection keeps only small buffers
-				frame, framed = nil, nil
-			}
-			if batch = s.remote.outbox.next(ctx); batch == nil {
-				return context.Cause(ctx)
-			}
-		}
-		frame = topics.encode(frame[:0], batch)
+	if _, err := h.conn.Write(appendFrame(nil, nil, hello)); err != nil {
+		broken(err)
 	}
+	s.remote.outbox.drainTo(ctx, &messageWriter{
+		conn: h.conn, hasRoom: h.conn.NetConn().(*greetedConn).HasRoom, fail: broken, ended: ctx.Done(), topics: topicEncoder{},
+	})
+	return context.Cause(ctx)
 }
 
 // sender keeps one node's messages in order across its sessions: what an old

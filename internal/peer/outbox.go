@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/fair"
@@ -35,6 +36,8 @@ func (m message) cost() int { return len(m.topic) + len(m.data) + overheadBytes 
 // service's backlog delays another's commit by a message and not by all of it.
 type outbox struct {
 	filled chan struct{} // holds a token after a put
+	// writer is nil while there is no connection.
+	writer atomic.Pointer[messageWriter]
 
 	mu    sync.Mutex
 	queue fair.Queue[message]
@@ -45,6 +48,35 @@ type outbox struct {
 
 func newOutbox() *outbox {
 	return &outbox{filled: make(chan struct{}, 1), tenantBytes: map[id.Tenant]int{}}
+}
+
+// send writes a message on the caller's goroutine if it can, so that no other has to wake. Otherwise it queues it.
+func (o *outbox) send(tenant id.Tenant, topic string, data []byte) {
+	if w := o.writer.Load(); w != nil && len(topic) <= maxTopicBytes && w.mu.TryLock() {
+		queuedBytes, _ := o.stats()
+		sent := queuedBytes == 0 && w.tryWrite(message{topic: topic, data: data})
+		w.mu.Unlock()
+		if sent {
+			return
+		}
+	}
+	o.put(tenant, topic, data)
+}
+
+// drainTo passes messages to w until ctx ends.
+func (o *outbox) drainTo(ctx context.Context, w *messageWriter) {
+	o.writer.Store(w)
+	defer o.writer.CompareAndSwap(w, nil)
+	for ctx.Err() == nil {
+		// Taking a batch under the writer's lock keeps send from passing it.
+		w.mu.Lock()
+		batch := o.take()
+		w.writeBacklog(batch)
+		w.mu.Unlock()
+		if batch == nil {
+			notify.Await(ctx, o.filled)
+		}
+	}
 }
 
 // put queues a message, or drops it if there is no room.

@@ -28,7 +28,12 @@ func Uncache(fd int, offset, length int64) error {
 }
 
 // SyncData is fsync(2), but may leave out the file's times.
-func SyncData(fd int) error { return unix.Fdatasync(fd) }
+func SyncData(fd int) error {
+	if errno := blockingCall(unix.SYS_FDATASYNC, uintptr(fd)); errno != 0 {
+		return errno
+	}
+	return nil
+}
 
 // SyncFilesystem flushes the whole filesystem that holds a file.
 func SyncFilesystem(fd int) error { return unix.Syncfs(fd) }

@@ -28,6 +28,7 @@ type inbox struct {
 	queue   []input
 	bytes   int
 	changed map[id.Node]bool
+	taken   bool // some inputs have been taken, and not all delivered
 }
 
 func (b *inbox) put(in input) {
@@ -56,6 +57,20 @@ func (b *inbox) take() []input {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	queue := b.queue
-	b.queue, b.bytes, b.changed = nil, 0, nil
+	b.queue, b.bytes, b.changed, b.taken = nil, 0, nil, len(queue) > 0
 	return queue
+}
+
+// done follows the delivery of all that take has returned.
+func (b *inbox) done() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.taken = false
+}
+
+// isIdle reports whether all that was put has been delivered.
+func (b *inbox) isIdle() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.queue) == 0 && !b.taken
 }

@@ -2,34 +2,18 @@ package driver
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// speculation is how far [Config.Speculate] has got. The Driver's mu guards it.
-type speculation struct {
-	running   bool
-	through   id.Index
-	goroutine sync.WaitGroup
-}
-
 // toSpeculate returns the next entries for [Config.Speculate], if any. d.mu is held.
 func (d *Driver) toSpeculate() (from, through id.Index, ok bool) {
-	from, through = d.group.Uncommitted(d.speculation.through)
+	from, through = d.group.Uncommitted(d.speculated)
 	return from, through, from <= through && d.config.Speculate != nil && d.ctx.Err() == nil
 }
 
-// speculateIfDue starts a goroutine that lasts while there is work for it, so that decoding
-// a large entry does not hold up the commit of an earlier one. d.mu is held.
-func (d *Driver) speculateIfDue() {
-	if _, _, ok := d.toSpeculate(); ok && !d.speculation.running {
-		d.speculation.running = true
-		d.speculation.goroutine.Go(d.runSpeculation)
-	}
-}
-
+// runSpeculation has a worker of its own, so that decoding a large entry does not hold up the commit of an earlier one.
 func (d *Driver) runSpeculation() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -42,9 +26,8 @@ func (d *Driver) runSpeculation() {
 		} else if reached < from {
 			break // until the group's next step
 		}
-		d.speculation.through = reached
+		d.speculated = reached
 	}
-	d.speculation.running = false
 }
 
 func (d *Driver) speculate(from, through id.Index) (reached id.Index, err error) {

@@ -41,7 +41,7 @@ func TestABackupRejoinsThoughItsLogIsDamagedAfterItsCheckpoint(t *testing.T) {
 	config.Mark = backup.machine.reopen()
 	config.Speculate = func([]byte, Entry) (bool, error) { return false, nil }
 	next := testkit.Must(Start(config))
-	next.speculation.goroutine.Wait()
+	next.runSpeculation()
 	backup.change(func() { backup.driver, backup.isolated = next, false })
 	if next.ctx.Err() != nil {
 		t.Fatal("the next run has ended on the damage that it knew of")

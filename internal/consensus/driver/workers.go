@@ -9,13 +9,27 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// Receive takes a message from another node, and keeps msg. It never blocks: when
-// too much is waiting the message is dropped.
+// Receive takes a message from another node, and keeps msg. It never waits, for the disk or for
+// another goroutine. When too much is queued the message is dropped.
 func (d *Driver) Receive(from id.Node, msg []byte) {
-	if len(msg) > 0 {
-		d.inbox.put(input{from, msg, time.Now()})
+	if in := (input{from, msg, time.Now()}); len(msg) > 0 && !d.deliverAtOnce(in) {
+		d.inbox.put(in)
 		d.inputs.Raise()
 	}
+}
+
+// deliverAtOnce handles a routine message on the caller's goroutine, since waking another takes longer than that
+// does. It declines if the message would pass an earlier input, or might keep the caller from other groups' messages.
+func (d *Driver) deliverAtOnce(in input) (delivered bool) {
+	if !d.mu.TryLock() {
+		return false
+	}
+	defer d.mu.Unlock()
+	if !d.inbox.isIdle() || !d.group.IsRoutine(in.msg) || d.config.WAL.Backlogged() {
+		return false
+	}
+	d.step(func(now time.Duration) { d.deliver(now, in) })
+	return true
 }
 
 // LivenessChanged says that a node has gone down, come up or restarted. It never
@@ -38,12 +52,17 @@ func (d *Driver) takeInputs() {
 	for _, in := range d.inbox.take() {
 		d.with(func(now time.Duration) { d.deliver(now, in) })
 	}
+	d.inbox.done()
 	if d.wantTick.Swap(false) {
-		d.with(func(now time.Duration) {
-			d.timerAt = group.Never
-			d.group.Tick(now)
-		})
+		d.tick()
 	}
+}
+
+func (d *Driver) tick() {
+	d.with(func(now time.Duration) {
+		d.timerAt = group.Never
+		d.group.Tick(now)
+	})
 }
 
 func (d *Driver) deliver(now time.Duration, in input) {

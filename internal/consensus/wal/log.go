@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -29,6 +30,33 @@ type Log struct {
 	summaryAt    position
 	summaryBytes int64
 	removed      bool
+
+	// outlined is nil after a change to the entries, until somebody asks about them.
+	outlined atomic.Pointer[outline]
+}
+
+// outline is what a group asks of its log many times for each entry. Reading it takes no lock,
+// since the one lock is shared by all of a node's groups.
+type outline struct {
+	base, last id.Index
+	// The entries from termFrom to last have one term.
+	termFrom id.Index
+	term     id.Term
+}
+
+func (l *Log) outline() *outline {
+	if o := l.outlined.Load(); o != nil {
+		return o
+	}
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	o := &outline{base: l.base, last: l.last(), termFrom: l.base, term: l.baseTerm}
+	if l.entries.len() > 0 {
+		from, term := l.entries.lastRun()
+		o.termFrom, o.term = l.base+1+id.Index(from), term
+	}
+	l.outlined.Store(o)
+	return o
 }
 
 // Append adds consecutive entries, in place of any at or after the first one's
@@ -103,21 +131,16 @@ func (l *Log) State() []byte {
 }
 
 // First returns the index of the oldest entry, or of the next if there are none.
-func (l *Log) First() id.Index {
-	l.wal.mu.Lock()
-	defer l.wal.mu.Unlock()
-	return l.base + 1
-}
+func (l *Log) First() id.Index { return l.outline().base + 1 }
 
 // Last returns the index of the newest entry, or First-1 if there are none.
-func (l *Log) Last() id.Index {
-	l.wal.mu.Lock()
-	defer l.wal.mu.Unlock()
-	return l.last()
-}
+func (l *Log) Last() id.Index { return l.outline().last }
 
 // Term returns the term of an entry from First-1 to Last, without reading the disk.
 func (l *Log) Term(index id.Index) (id.Term, error) {
+	if o := l.outline(); o.termFrom <= index && index <= o.last {
+		return o.term, nil
+	}
 	l.wal.mu.Lock()
 	defer l.wal.mu.Unlock()
 	if index == l.base {
@@ -131,6 +154,9 @@ func (l *Log) Term(index id.Index) (id.Term, error) {
 
 // Bytes returns the space on disk of the entries at and after an index.
 func (l *Log) Bytes(from id.Index) int64 {
+	if from > l.Last() {
+		return 0
+	}
 	l.wal.mu.Lock()
 	defer l.wal.mu.Unlock()
 	from = min(max(from, l.base+1), l.last()+1)
@@ -257,6 +283,7 @@ func (l *Log) releaseSummary() {
 }
 
 func (l *Log) push(at position, size int64, term id.Term) {
+	l.outlined.Store(nil)
 	l.entries.push(at, size, term)
 	l.wal.account(at, size)
 }
@@ -268,11 +295,13 @@ func (l *Log) releaseEntries(from, to int) {
 }
 
 func (l *Log) truncate(keep int) {
+	l.outlined.Store(nil)
 	l.releaseEntries(keep, l.entries.len())
 	l.entries.keep(keep)
 }
 
 func (l *Log) compact(index id.Index) {
+	l.outlined.Store(nil)
 	n := l.offset(index) + 1
 	l.base, l.baseTerm = index, l.entries.term(n-1)
 	l.releaseEntries(0, n)

@@ -45,6 +45,12 @@ func (t *table) runsThrough(i int) int {
 
 func (t *table) term(i int) id.Term { return t.terms[t.runsThrough(i)-1].term }
 
+// lastRun returns the term of the last entry, and the first entry that has it. The table must not be empty.
+func (t *table) lastRun() (from int, _ id.Term) {
+	run := t.terms[t.runsThrough(t.len()-1)-1]
+	return max(run.from-t.dropped, 0), run.term
+}
+
 func (t *table) push(at position, size int64, term id.Term) {
 	if len(t.terms) == 0 || t.terms[len(t.terms)-1].term != term {
 		t.terms = append(t.terms, termRun{t.dropped + t.len(), term})

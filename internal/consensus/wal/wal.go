@@ -168,6 +168,13 @@ func (w *WAL) change(edit func() error) error {
 	return w.sync()
 }
 
+// Backlogged reports whether so much awaits a sync that a small change might have to wait for the disk.
+func (w *WAL) Backlogged() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.pending) > maxPendingBytes/4
+}
+
 // Sync makes all earlier changes durable. Concurrent callers share the work.
 func (w *WAL) Sync() error {
 	w.mu.Lock()
