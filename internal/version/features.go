@@ -40,4 +40,6 @@ var (
 	SecuredRemains = Feature{since: 5}
 	// UnarchivedInstances lets a tombstone say that the archive may lack the last writes of the service's instances.
 	UnarchivedInstances = Feature{since: 5}
+	// UnreadCopies lets a follower tell its leader that no read waits for it to hear of commits.
+	UnreadCopies = Feature{since: 5}
 )

@@ -24,7 +24,7 @@ func (d *Driver) deliverAtOnce(in input) (delivered bool) {
 	if !d.mu.TryLock() {
 		return false
 	}
-	defer d.mu.Unlock()
+	defer d.unlock()
 	if !d.inbox.isIdle() || !d.group.IsRoutine(in.msg) || d.config.WAL.Backlogged() {
 		return false
 	}
@@ -43,6 +43,25 @@ func (d *Driver) LivenessChanged(node id.Node) {
 func (d *Driver) Tick() {
 	d.wantTick.Store(true)
 	d.inputs.Raise()
+}
+
+// NoteRead says that the copy has been asked for a read, and so must follow the log closely. It never blocks.
+func (d *Driver) NoteRead() {
+	if !d.wasRead.Load() {
+		d.wasRead.Store(true)
+	}
+	if d.isUnread.Load() {
+		d.Tick()
+	}
+}
+
+// passOnRead tells the group of reads, but no more often than it needs. d.mu is held.
+func (d *Driver) passOnRead(now time.Duration) {
+	const interval = 100 * time.Millisecond
+	if due := now-d.toldOfReadAt >= interval || d.group.IsUnread(); due && d.wasRead.Swap(false) {
+		d.toldOfReadAt = now
+		d.group.Read(now)
+	}
 }
 
 func (d *Driver) takeInputs() {

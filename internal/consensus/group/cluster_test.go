@@ -56,6 +56,9 @@ type node struct {
 	inquiring bool
 	mayFail   bool // its Group's error is for the test to judge
 
+	// A round trip is the sum of two nodes' distances.
+	distance time.Duration
+
 	site   id.Site             // empty until it moves
 	mirror map[id.Node]id.Site // the moves that it has heard of
 }
@@ -329,7 +332,9 @@ func (n *node) Alive(peer id.Node) bool {
 }
 
 // RTT implements [Peers].
-func (n *node) RTT(id.Node) time.Duration { return time.Millisecond }
+func (n *node) RTT(peer id.Node) time.Duration {
+	return max(time.Millisecond, n.distance+n.cluster.node(peer).distance)
+}
 
 // Receiving implements [Peers].
 func (n *node) Receiving(id.Node) bool { return false }

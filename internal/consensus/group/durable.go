@@ -115,7 +115,13 @@ func (g *Group) commitBeforeRestart() {
 
 func (g *Group) save() { g.wrote(g.log.SetState(encode(&g.durable))) }
 
+// wrote follows a change to the log that is to be synced at once.
 func (g *Group) wrote(err error) {
+	g.countChange(err)
+	g.pressing = g.written
+}
+
+func (g *Group) countChange(err error) {
 	g.written++
 	if err != nil {
 		g.fail(fmt.Errorf("write the log: %w", err))
@@ -166,7 +172,7 @@ func (g *Group) append(entries []wal.Entry) {
 	for _, e := range entries {
 		g.writtenBytes += int64(len(e.Data))
 	}
-	g.wrote(g.log.Append(entries))
+	g.countChange(g.log.Append(entries))
 	g.prunePending()
 }
 

@@ -18,9 +18,10 @@ import (
 const windowSpan = time.Second
 
 // flow tracks one follower. Entries through sent have left. Raft believes that those
-// through owed have, and the rest of them are waiting for the window to open.
+// through owed have, and the rest of them are waiting for the window to open, or for more (pace.go).
 type flow struct {
 	sent, owed id.Index
+	postedAt   time.Duration
 	// presumed is set from an election until the follower first takes or rejects an append.
 	presumed bool
 	// takenBytes is the size of the acknowledged entries, each fading with its age at takenAt.
@@ -54,7 +55,7 @@ func (g *Group) sendAppend(to *Member, a *appendEntries) {
 	}
 	streaming, behind := f.replicating && a.prev.Index == f.owed, f.sent < f.owed
 	f.probe, f.owed = false, a.prev.Index+id.Index(len(a.entries))
-	if streaming && (behind || len(a.entries) > 0 && !g.windowOpen(f)) {
+	if streaming && (behind || len(a.entries) > 0 && (!g.windowOpen(f) || g.gathers(to, f))) {
 		return
 	}
 	g.post(to.contact(), f, a)
@@ -62,7 +63,7 @@ func (g *Group) sendAppend(to *Member, a *appendEntries) {
 
 func (g *Group) post(to contact, f *follower, a *appendEntries) {
 	f.sent = a.prev.Index + id.Index(len(a.entries))
-	f.told, f.noticeAt = min(a.commit, f.sent), 0
+	f.told, f.noticeAt, f.postedAt = min(a.commit, f.sent), 0, g.now
 	g.send(to, a)
 }
 
@@ -91,7 +92,7 @@ func (g *Group) sendPresumed(m *Member, f *follower) {
 // advanceFlow sends what was held back, as far as the window has opened.
 func (g *Group) advanceFlow(m *Member, f *follower) {
 	g.sendPresumed(m, f)
-	for f.replicating && f.sent < f.owed && g.live(m) && g.windowOpen(f) {
+	for f.replicating && f.sent < f.owed && g.live(m) && g.windowOpen(f) && !g.gathers(m, f) {
 		prev := g.position(f.sent)
 		entries, err := g.log.Entries(f.sent+1, f.owed+1, maxAppendBytes)
 		if err != nil || prev.Index == 0 {

@@ -12,7 +12,7 @@ import (
 )
 
 // witnessNoticeDelay is how long a commit waits for an append to carry it to a witness, before
-// it is given a message of its own. A full copy is told at once, since reads there wait for it.
+// it is given a message of its own. A copy that is being read is told at once.
 const witnessNoticeDelay = 50 * time.Millisecond
 
 // leadership is what a member keeps for the term in which it leads.
@@ -235,6 +235,8 @@ func (g *Group) advanceNotice(m *Member, f *follower) {
 		f.noticeAt = g.now
 		if m.Kind == Witness && commit > g.configuration.At.Index {
 			f.noticeAt = g.now + witnessNoticeDelay
+		} else if !f.isRead(m) && g.isSteady() && commit > g.configuration.At.Index {
+			f.noticeAt = max(g.now, f.postedAt+unreadGap)
 		}
 	}
 	if g.due(f.noticeAt) {
@@ -280,6 +282,9 @@ func (g *Group) onProgress(p *progress) {
 	}
 	f := g.lead.followers[g.sender.id]
 	f.returnedAs = 0
+	if f.progress.unread && !p.unread {
+		f.noticeAt = 0
+	}
 	if p.configuration >= f.since {
 		f.heard, f.progress = true, *p
 	}

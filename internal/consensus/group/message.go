@@ -219,6 +219,7 @@ type readiness struct {
 	hasCopy    bool
 	caughtUp   bool
 	electable  bool // it can reach a quorum
+	unread     bool // see [unreadAfter]
 }
 
 func (b *progress) code(c wire.Codec) {
@@ -228,6 +229,7 @@ func (b *progress) code(c wire.Codec) {
 	wire.Number(c, &b.checkpoint)
 	c.Flags(&b.hasCopy, &b.caughtUp, &b.electable)
 	wire.TaggedText(c, 1, &b.site)
+	c.TaggedFlag(2, &b.unread)
 	c.EndTagged()
 }
 

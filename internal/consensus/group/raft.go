@@ -278,12 +278,13 @@ func (h held) covers(earlier held) bool {
 type SyncPoint struct {
 	changes uint64
 	bytes   int64
+	at      time.Duration
 }
 
-// Unsynced reports whether the log needs a sync. If so, the caller syncs it and
+// Unsynced reports whether the log needs a sync now. If so, the caller syncs it and
 // then passes the point to [Group.Synced].
 func (g *Group) Unsynced() (SyncPoint, bool) {
-	return SyncPoint{g.written, g.writtenBytes}, g.err == nil && g.written > g.synced
+	return SyncPoint{g.written, g.writtenBytes, g.now}, g.err == nil && g.written > g.synced && !g.pace.syncWaits
 }
 
 // UnsyncedBytes returns the size of the entries that await a sync.
@@ -293,6 +294,7 @@ func (g *Group) UnsyncedBytes() int64 { return g.writtenBytes - g.syncedBytes }
 func (g *Group) Synced(now time.Duration, p SyncPoint) {
 	g.run(now, func() {
 		g.synced, g.syncedBytes = max(g.synced, p.changes), max(g.syncedBytes, p.bytes)
+		g.pace.syncedAt = p.at
 		g.release()
 	})
 }

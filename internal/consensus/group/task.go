@@ -60,6 +60,8 @@ func (g *Group) HasTask() bool { return g.nextTask().Kind != 0 }
 func (g *Group) NextTask() (Task, bool) {
 	task := g.nextTask()
 	switch c := &g.copy; task.Kind {
+	case Apply:
+		g.pace.appliedAt = g.now
 	case Lead:
 		c.led, g.catchUp.admitted = task.Term, true
 	case Follow:
@@ -91,7 +93,7 @@ func (g *Group) nextTask() Task {
 		}
 	case c.led == 0 && g.lead != nil && g.holdsEarlierTerms(next) && g.lead.transferee == 0 && !g.restarting():
 		return Task{Kind: Lead, Term: g.term}
-	case next <= g.commit && !g.copy.awaitsLeader:
+	case next <= g.commit && !g.copy.awaitsLeader && !g.pace.applyWaits:
 		return Task{Kind: Apply, From: next, Through: g.commit}
 	}
 	return Task{}
@@ -122,10 +124,11 @@ func (g *Group) sources() []id.Node {
 }
 
 // Uncommitted returns the entries after taken that a follower's copy can expect to apply once
-// they commit. There are none, and from is past through, while committed ones come first.
+// they commit. There are none, and from is past through, while committed ones come first
+// or nobody reads the copy.
 func (g *Group) Uncommitted(taken id.Index) (from, through id.Index) {
 	c := &g.copy
-	readable, follows := g.err == nil && !g.damaged, g.lead == nil && c.led == 0 && c.present
+	readable, follows := g.err == nil && !g.damaged, g.lead == nil && c.led == 0 && c.present && !g.pace.unread
 	if taken = max(taken, c.applied.Index); !readable || !follows || taken < g.commit {
 		return 1, 0
 	}

@@ -1,0 +1,161 @@
+package group
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+const nearRTT, farRTT, paceStep = 10 * time.Millisecond, 100 * time.Millisecond, 100 * time.Microsecond
+
+// busyGroup is a leader a, a near voter b and a far one c, whose messages take their time.
+type busyGroup struct {
+	*cluster
+	travelling []delayed
+	// read says whose copies are being read.
+	read []id.Node
+	tally
+}
+
+type delayed struct {
+	envelope
+	due time.Duration
+}
+
+type tally struct {
+	messages, syncs, applies map[id.Node]int
+	proposedAt               map[id.Index]time.Duration
+	// slowest is the longest time from a proposal until a node had applied it.
+	slowest map[id.Node]time.Duration
+}
+
+func newBusyGroup(t *testing.T, read ...id.Node) *busyGroup {
+	b := &busyGroup{cluster: &cluster{t: t, version: version.NewGate(version.Newest)}, read: read}
+	b.form(1, []id.Node{"a", "b", "c"}, nil, nil)
+	b.node("b").distance, b.node("c").distance = nearRTT, farRTT
+	b.write(unreadAfter+time.Second, time.Millisecond)
+	return b
+}
+
+// write proposes an entry at each interval, and counts afresh.
+func (b *busyGroup) write(length, interval time.Duration) {
+	b.tally = tally{
+		map[id.Node]int{}, map[id.Node]int{}, map[id.Node]int{}, map[id.Index]time.Duration{}, map[id.Node]time.Duration{},
+	}
+	for passed := time.Duration(0); passed < length; passed, b.now = passed+paceStep, b.now+paceStep {
+		if passed%interval == 0 {
+			b.node("a").step(func(g *Group) {
+				testkit.Check(b.t, g.Propose(b.now, g.term, []byte("entry")))
+				b.proposedAt[g.log.Last()] = b.now
+			})
+		}
+		b.carry()
+		for _, n := range b.nodes {
+			b.work(n)
+		}
+		b.carry()
+	}
+}
+
+func (b *busyGroup) carry() {
+	for _, e := range b.take(func(envelope) bool { return true }) {
+		b.messages[e.To]++
+		b.travelling = append(b.travelling, delayed{e, b.now + b.node(e.from).RTT(e.To)/2})
+	}
+	b.travelling = slices.DeleteFunc(b.travelling, func(d delayed) bool {
+		if d.due <= b.now {
+			b.deliver([]envelope{d.envelope})
+		}
+		return d.due <= b.now
+	})
+}
+
+func (b *busyGroup) work(n *node) {
+	if n.group == nil {
+		return
+	}
+	if n.group.Deadline() <= b.now {
+		n.step(func(g *Group) { g.Tick(b.now) })
+	}
+	if slices.Contains(b.read, n.name) && b.now%(50*time.Millisecond) < paceStep {
+		n.step(func(g *Group) { g.Read(b.now) })
+	}
+	if n.sync() {
+		b.syncs[n.name]++
+	}
+	n.step(func(g *Group) {
+		if task, _ := g.NextTask(); task.Kind == Apply {
+			g.Applied(b.now, g.position(task.Through))
+			b.applies[n.name]++
+			if at, ok := b.proposedAt[task.From]; ok {
+				b.slowest[n.name] = max(b.slowest[n.name], b.now-at)
+			}
+		}
+	})
+}
+
+func atMost[T int | time.Duration](t *testing.T, what string, got, limit T) {
+	t.Helper()
+	if got > limit || got == 0 {
+		t.Errorf("%s: %v, and the limit is %v", what, got, limit)
+	}
+}
+
+func TestBatchesDelayNoCommitAndNoCopyThatIsRead(t *testing.T) {
+	b := newBusyGroup(t, "b", "c")
+	b.write(time.Second, time.Millisecond)
+	const rounding = 2 * paceStep
+	atMost(t, "a commit", b.slowest["a"], nearRTT+rounding)
+	atMost(t, "the near copy's lag", b.slowest["b"], nearRTT+nearRTT/2+rounding)
+	atMost(t, "the far copy's lag", b.slowest["c"], nearRTT+farRTT/2+rounding)
+	atMost(t, "the leader's syncs", b.syncs["a"], 210)
+	atMost(t, "the far copy's syncs", b.syncs["c"], 110)
+	atMost(t, "messages to the far copy", b.messages["c"], 1010)
+}
+
+func TestUnreadCopiesWorkInBatchesUntilTheyAreRead(t *testing.T) {
+	b := newBusyGroup(t)
+	b.write(time.Second, time.Millisecond)
+	atMost(t, "a commit", b.slowest["a"], nearRTT+2*paceStep)
+	atMost(t, "messages to the near copy", b.messages["b"], 1010)
+	atMost(t, "its batches", b.applies["b"], 55)
+	atMost(t, "messages to the far copy", b.messages["c"], 110)
+	atMost(t, "its lag", b.slowest["c"], nearRTT+farRTT/2+maxGap+unreadGap+time.Millisecond)
+
+	near := b.node("b")
+	for !near.group.pace.applyWaits {
+		b.write(time.Millisecond, time.Millisecond)
+	}
+	near.step(func(g *Group) { g.Read(b.now) })
+	if !near.group.HasTask() {
+		t.Error("a read waits for the next batch")
+	}
+}
+
+func TestAFarVoterStopsGatheringOnceItIsNeeded(t *testing.T) {
+	b := newBusyGroup(t)
+	b.crash([]id.Node{"b"})
+	b.write(3*farRTT, time.Millisecond)
+	atMost(t, "a commit just after the crash", b.slowest["a"], farRTT+2*maxGap+2*paceStep)
+	b.write(time.Second, time.Millisecond)
+	atMost(t, "a later commit", b.slowest["a"], farRTT+2*paceStep)
+}
+
+func TestNothingIsLeftWaitingWhenEntriesStop(t *testing.T) {
+	b := newBusyGroup(t)
+	b.write(2*time.Second, time.Hour)
+	last := b.node("a").group.log.Last()
+	for _, n := range b.nodes {
+		g := n.group
+		if g.copy.applied.Index != last || g.synced != g.written || g.Deadline() != Never {
+			t.Errorf("%s has applied %d of %d, has %d changes to sync, and wakes at %v",
+				n.name, g.copy.applied.Index, last, g.written-g.synced, g.Deadline())
+		}
+	}
+	b.write(time.Second, time.Hour)
+	atMost(t, "the far copy's lag for an entry that comes alone", b.slowest["c"], nearRTT+farRTT/2+unreadGap)
+}
