@@ -9,14 +9,13 @@
 // A small node under load has the opposite need. Its threads share their cores with the app, and one that waits
 // for a core, or for the kernel, keeps its goroutines waiting too, even while another core is idle.
 //
-// [Fit] starts the only goroutine.
+// [Fit] also slows down the runtime's monitor thread (monitor.go), and starts the only goroutine.
 package threads
 
 import (
 	"math"
 	"os"
 	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -44,11 +43,9 @@ func Most() int { return most }
 var most = runtime.GOMAXPROCS(0)
 
 // RunQueue returns how many goroutines are waiting to run, for each of [Most] threads.
-func RunQueue() int {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(sample)
-	return int(sample[0].Value.Uint64()) / most
-}
+func RunQueue() int { return runnable() / most }
+
+func runnable() int { return int(readMetric("/sched/goroutines/runnable:goroutines")) }
 
 var burst atomic.Int64
 
@@ -69,6 +66,8 @@ func Fit(least int) (stop func()) {
 	go func() {
 		defer close(stopped)
 		defer runtime.SetDefaultGOMAXPROCS()
+		monitor, hurried := findMonitor(), 0
+		defer monitor.setSlowed(false)
 		g, at, used := newGovernor(least, most), time.Now(), cpuTime()
 		for timer := time.NewTimer(interval); ; timer.Reset(time.Until(at.Add(interval))) {
 			select {
@@ -82,6 +81,11 @@ func Fit(least int) (stop func()) {
 			if was := g.threads; g.observe((total-used).Seconds()/took.Seconds(), took-interval) != was {
 				runtime.GOMAXPROCS(g.threads)
 			}
+			// Goroutines that queue may be waiting for the monitor to free a processor.
+			if hurried = max(hurried-1, 0); runnable() > 2*g.threads {
+				hurried = patience
+			}
+			monitor.setSlowed(hurried == 0)
 			at, used = now, total
 		}
 	}()

@@ -65,6 +65,11 @@ func exitIf(err error) {
 
 // enter prepares this process for libcontainer's steps. None of libcontainer's own sockets is for datagrams.
 func enter() error {
+	// The thread that started it may just have inherited late timers: see package threads. This is the kernel's default.
+	const timerSlackNanos = 50_000
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, timerSlackNanos, 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
 	if kind, _ := unix.GetsockoptInt(firstExtraFile, unix.SOL_SOCKET, unix.SO_TYPE); kind != unix.SOCK_DGRAM {
 		return reaper.Install(firstExtraFile)
 	}
