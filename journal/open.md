@@ -95,7 +95,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 [Floods that remain](bugs/floods-that-remain.md) and [leaks that remain](bugs/leaks-that-remain.md) say what was tried for those that have a test.
 
-- **A file with `trusted:` believes a revoked node if it reaches no other:** `TestAFileOfOneNodeStopsTrustingItOnceThatIsRevoked`. [Asking its other nodes](bugs/a-command-cannot-tell-a-revoked-machine-from-a-survivor.md) does not help a file that lists none. To try: have commands add new nodes to the file.
 - **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. It takes [some hundreds](bugs/a-few-addresses-filled-a-queue-or-a-ledger.md): `TestManyAddressesCannotFillTheQueue`.
   Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
 - **With readers, long polls at ever new paths can still fill a reader and restart it,** once in five minutes from each public address and without limit from a private one ([more](bugs/one-clients-long-polls-kept-a-reader-restarting.md)). Other reads there then wait for about a second and go to the primary, or are refused: `TestABurstOfLongPollsLeavesAReaderRoomForOthers`.

@@ -29,6 +29,7 @@ func (s *Server) Run(ctx context.Context) {
 	defer background.Wait()
 	background.Go(func() { s.spreadEndings(ctx) })
 	background.Go(func() { s.settleDisputes(ctx) })
+	background.Go(func() { s.eraseLoneKeyInCompany(ctx) })
 	var heard map[id.Service]time.Time
 	var changed <-chan struct{}
 	var swept time.Time

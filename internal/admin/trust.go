@@ -100,6 +100,9 @@ func (c *Client) surveyRevocations(ctx context.Context, needsMost bool) error {
 	if time.Since(c.surveyed) < surveyLifetime && (!needsMost || areMost(c.heard, endpoints, known.revoked)) {
 		return nil
 	}
+	if err := c.checkStillAlone(ctx); err != nil {
+		return err
+	}
 	heard, news, err := c.surveyAll(ctx, known, needsMost)
 	if err != nil {
 		return err
@@ -218,6 +221,8 @@ func (t *trust) survey(
 type report struct {
 	from    id.Node
 	revoked []id.Node
+	// loneKey is from [provenLoneKey].
+	loneKey string
 	err     error
 }
 
@@ -238,7 +243,7 @@ func (t *trust) askRevocations(ctx context.Context, address string) report {
 		}
 	}
 	chain := response.TLS.VerifiedChains[0]
-	r := report{from: id.Node(pki.Remote(*response.TLS).Name)}
+	r := report{from: id.Node(pki.Remote(*response.TLS).Name), loneKey: provenLoneKey(response)}
 	for _, revocation := range revocations {
 		if node := id.Node(revocation.Name); !slices.Contains(t.revoked, node) && revocation.SignedBy(chain[len(chain)-1]) {
 			r.revoked = append(r.revoked, node)

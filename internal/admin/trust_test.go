@@ -12,8 +12,10 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/execution"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -205,25 +207,43 @@ func TestACommandThatLosesMostNodesHalfWayDoesNotSayThatItWasNotSent(t *testing.
 // The line dates from when the cluster had one node. The file also lists the later ones, which know of the revocation.
 func TestAFileStopsTrustingANodeOnceThatIsRevoked(t *testing.T) {
 	f := start(t)
-	f.checkTrustEndsWithRevocation(t, f.Config.Endpoints)
-}
-
-func TestAFileOfOneNodeStopsTrustingItOnceThatIsRevoked(t *testing.T) {
-	if testkit.KnownBug(t, "a revoked machine was sent") {
-		return
-	}
-	start(t).checkTrustEndsWithRevocation(t, nil)
-}
-
-// checkTrustEndsWithRevocation uses a file that trusts a revoked machine, and lists others beside it.
-func (f fixture) checkTrustEndsWithRevocation(t *testing.T, others []credentials.Endpoint) {
-	t.Helper()
 	var told atomic.Int32
 	f.revokedThief()
 	stolen := credentials.Endpoint{Node: "stolen", Address: f.agreeable("stolen", &told)}
-	client := admin.NewClient(credentials.ClientConfig{
-		Endpoints: append(others, stolen), Trusted: []id.Node{"stolen"}, CA: f.Config.CA, Token: f.Config.Token,
+	expectNothingIsSent(t, &told, credentials.ClientConfig{
+		Endpoints: append(f.Config.Endpoints, stolen), Trusted: []id.Node{"stolen"}, CA: f.Config.CA, Token: f.Config.Token,
 	})
+}
+
+// The thief has all that the machine had once the cluster had grown, and no other node is within the file's reach.
+func TestAFileOfOneNodeStopsTrustingItOnceThatIsRevoked(t *testing.T) {
+	t.Parallel()
+	f := fixtureOf(t, admintest.New(t, "a"))
+	testkit.Must(f.client.CreateTenant(t.Context(), "acme", tenant.DefaultTerms()))
+	_, file, err := f.client.CreateToken(t.Context(), "acme", admin.TokenRequest{})
+	check(t, err)
+	list := func() error {
+		client := admin.NewClient(file)
+		defer client.Close()
+		_, err := client.List(t.Context())
+		return err
+	}
+	check(t, list())
+
+	f.Join(t, "b")
+	testkit.Await(t, "the key is erased", func() bool { return f.Nodes["a"].Credentials.LoneKey() == "" })
+	if err := list(); err == nil || !strings.Contains(err.Error(), "a new file") {
+		t.Errorf("in a cluster that has grown: %v", err)
+	}
+
+	var told atomic.Int32
+	file.Endpoints = []credentials.Endpoint{{Node: "a", Address: f.agreeable("a", &told)}}
+	expectNothingIsSent(t, &told, file)
+}
+
+func expectNothingIsSent(t *testing.T, told *atomic.Int32, file credentials.ClientConfig) {
+	t.Helper()
+	client := admin.NewClient(file)
 	defer client.Close()
 	for command, give := range commandsWithSecrets(t.Context()) {
 		_ = give(client) // Only the count matters.

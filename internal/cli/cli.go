@@ -258,6 +258,7 @@ func loadConfig(cmd *cobra.Command) (path string, config credentials.ClientConfi
 	}
 	if cmd.Flags().Changed("trust") {
 		config.Trusted, err = trustedNodes(cmd)
+		config.WhileAlone = ""
 	}
 	return path, config, err
 }

@@ -184,7 +184,7 @@ func newTokenCreateCommand() *cobra.Command {
 			return err
 		}
 		if *output != "" {
-			config.Trusted = loneNode(cmd, client, config)
+			noteLoneNode(cmd, config)
 			if err := config.Save(*output); err != nil {
 				return fmt.Errorf("the token %s was created but not saved, so revoke it: %w", issued.ID, err)
 			}
@@ -202,18 +202,13 @@ func newTokenCreateCommand() *cobra.Command {
 	return cmd
 }
 
-// loneNode returns the node that a tenant's configuration must trust, if the cluster has no other to vouch for it.
-func loneNode(cmd *cobra.Command, client *admin.Client, config credentials.ClientConfig) []id.Node {
-	if len(config.Endpoints) > 1 {
-		return nil
-	}
-	nodes, err := client.Nodes(cmd.Context())
-	if err != nil || len(nodes) != 1 {
+// noteLoneNode says what a tenant's configuration needs, if it lists no node that could vouch for another.
+func noteLoneNode(cmd *cobra.Command, config credentials.ClientConfig) {
+	if config.WhileAlone != "" {
+		note(cmd, "The file works for as long as the cluster has one node. Issue a new one when another has joined.")
+	} else if len(config.Endpoints) == 1 {
 		note(cmd, "The file lists only one node. Add others to its `endpoints`, or its commands will need --trust.")
-		return nil
 	}
-	note(cmd, "The file trusts the cluster's only node. Issue a new one when the cluster has grown.")
-	return []id.Node{nodes[0].Name}
 }
 
 func newTokenListCommand() *cobra.Command {

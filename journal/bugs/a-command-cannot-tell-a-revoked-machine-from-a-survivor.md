@@ -34,8 +34,12 @@ A command that runs for over half a minute asks again. If most nodes had gone by
 (`TestACommandThatLosesMostNodesHalfWayDoesNotSayThatItWasNotSent`).
 
 **A fourth fix.** A file with `trusted` refused the handshake of every other node, so it never heard that its own was revoked. The survey now asks them all. It sends no token, and believes only what the authority has signed
-(`TestAFileStopsTrustingANodeOnceThatIsRevoked`). That costs one more handshake with the trusted node. The same test still fails with a file that lists no other node (`TestAFileOfOneNodeStopsTrustingItOnceThatIsRevoked`).
+(`TestAFileStopsTrustingANodeOnceThatIsRevoked`). That costs one more handshake with the trusted node.
 
-**What that leaves.** A file that says `trusted`, and reaches no other node, believes its node after the cluster has grown and revoked it: the bytes that it receives are the same. So does a file of one node beside an authority whose copy did the revoking.
+**A fifth fix.** That did nothing for the file that `token create` writes in a cluster of one. The argument at the top assumes that X holds the same in both cases, and the cluster's growth can change that.
+A lone node makes a key, whose hash goes into the file. It proves the key on each survey's TLS session, and erases it when its mirror lists a second node (`admin/lone.go`, `TestAFileOfOneNodeStopsTrustingItOnceThatIsRevoked`).
+Such files therefore stop working as the cluster grows, and say so. Having commands add new nodes to the file would miss one that is not used between the growth and the theft. So would a term that the node renews.
+
+**What that leaves.** A file believes a revoked node if somebody has written `trusted` into it and it reaches no other, or if the machine was stolen while it was alone: the bytes that it receives are the same. So does a file of one node beside an authority whose copy did the revoking.
 
 **What it costs.** One more flag while most nodes are down. Each command opens a connection to every node in its file, and waits for the median one, where it used to wait for the third nearest. That was not timed.

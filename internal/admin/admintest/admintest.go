@@ -94,6 +94,12 @@ func newOn(t testing.TB, network *peertest.Cluster, silence func(id.Node), names
 	return c
 }
 
+// Join starts one more node.
+func (c *Cluster) Join(t testing.TB, name id.Node) {
+	c.Network.Start(name)
+	c.start(t, name)
+}
+
 // Wipe restarts a node with an empty disk, and returns once it has read the catalog.
 func (c *Cluster) Wipe(t testing.TB, name id.Node) {
 	c.Nodes[name].Kill()

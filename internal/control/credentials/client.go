@@ -33,6 +33,8 @@ type ClientConfig struct {
 	Revoked []id.Node `yaml:"revoked,omitempty"`
 	// Trusted, if it names any, are the only nodes that get commands. Others are only asked who is revoked.
 	Trusted []id.Node `yaml:"trusted,omitempty"`
+	// WhileAlone, if set, ends the trust in a node once that can no longer prove this [HashOfLoneKey].
+	WhileAlone string `yaml:"while_alone,omitempty"`
 	// Development says that the whole cluster is on this machine, so that its authority has no copy elsewhere.
 	Development bool `yaml:"development,omitempty"`
 	// KnowsRevocations is set if Revoked is whole, so that no node need be asked. See [ClientConfig.readRevoked].
