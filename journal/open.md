@@ -77,8 +77,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - **A reboot needs every holder of its proof:** `TestARebootOutlivesTheLossOfItsProofsHolder`. [Any cure lets an old disk vote](bugs/a-clean-restart-needed-its-one-holder.md), as does one for [a node that is cut off as it stops](bugs/a-clean-restart-left-no-proof.md#what-remains).
 - **A voter that is restored with its memory can lose a write, if nobody within reach knows of its later self:** `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing`. [Two cures were built, and neither was kept](restored-memory.md).
-- **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
-  and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
+- **A write that hangs costs a service its live readers until the app next starts,** as one whose connection the app drops does. If the app never lets go of it, readers are shown nothing for five minutes, and then the app is restarted.
 - **A reaper that the app kills leaves its command to process 1:** `TestNothingOfACommandWhoseReaperIsKilledPassesToTheFirstProcess`. The kernel gives orphans only to a process of their own pid namespace,
   and root in the container can kill any of those. A namespace for each command would hide the app's processes from it.
 - **Zeros that were written before the upgrade from 5eba9b2 are not charged** (`TestRoomThatWasMadeBeforeTheUpgradeCanBeFilled`). At its quota an app can fill only 64 MiB of them, so such a PostgreSQL may not start
@@ -101,8 +100,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
 - **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second ([why](bugs/a-flood-took-every-place-that-came-free.md)).
-- A public address that many share is barred for the hanging writes of any of them. Private addresses and queued writes are never barred, so they can have the app restarted once in each `request_timeout`.
-  A write that waits for a lock which a stranger's `GET` holds [is still blamed for the restart](bugs/a-write-is-blamed-for-a-strangers-lock.md) if that `GET`'s client had left, and is barred beside any long poll: `TestAWriteThatHasWaitedForAStrangersGetRunsBesideALongPoll`.
 - An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
 - A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So [over a thousand](bugs/stalled-post-downloads-filled-the-spool.md) stalled clients of a large `POST` download without a length can use up their service's share of the spool.
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose

@@ -20,6 +20,7 @@
 //	GET  /locked        a read that opens an empty lock file for writing, which changes only its time
 //	POST /faults/crash  exits without answering
 //	POST /faults/hang   never answers
+//	POST /faults/seize  never answers, nor anything after it, /healthz included
 //	POST /faults/wedge  answers, and then answers nothing again, /healthz included
 //
 // A booking's path may begin with any one more segment, so that a spec can treat some bookings differently.

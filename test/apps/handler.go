@@ -200,6 +200,9 @@ func (h *handler) inject(fault string) (known bool) {
 	case "crash-sidecar":
 		crashSidecar()
 		hang()
+	case "seize":
+		h.wedged.Store(true)
+		hang()
 	case "hang":
 		hang()
 	case "call-out":

@@ -99,7 +99,7 @@ func TestAWriteThatTakesTheAppDownIsInDoubtAndRunsOnce(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
 	s := c.Deploy(rig.Hostile("journal").With(rig.Spec{"limits": rig.Spec{"request_timeout": "3s"}}))
-	for i, fault := range []string{"crash", "hang", "crash", "crash"} {
+	for i, fault := range []string{"crash", "seize", "crash", "crash"} {
 		for _, node := range []string{"rome-1", "paris-1"} {
 			s.Expect("409 in-doubt", node, "POST /stalls/1/bookings", aBooking, "Idempotency-Key", fmt.Sprint(i), "X-Fault", fault)
 		}
@@ -141,7 +141,9 @@ func TestWritesThatTheAppNeverAnswersCostOtherClientsNothing(t *testing.T) {
 	clients := s.Load(load.Config{Rate: 300})
 	for i := range 45 {
 		request, key := "POST /faults/panic", fmt.Sprint("unanswered-", i)
-		if i%20 == 0 {
+		if i == 10 {
+			request = "POST /faults/hang"
+		} else if i%20 == 0 {
 			request = "GET /events" // a stream without end, which its client never reads
 			subscribe(t, s, "rome-1", request, "Idempotency-Key", key)
 		}

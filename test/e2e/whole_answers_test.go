@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"syscall"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,7 +32,8 @@ func TestAHeadRequestForAStreamCostsNobodyElseAnything(t *testing.T) {
 	}
 }
 
-// Driftwell kills the app because of somebody else's write. The worker's connection ends a moment before the port closes.
+// Driftwell kills the app because other clients' writes are jammed.
+// The worker's connection ends a moment before the port closes.
 func TestAnAnswerThatARestartCutsShortIsNeitherGivenNorSavedAsWhole(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
@@ -41,20 +43,24 @@ func TestAnAnswerThatARestartCutsShortIsNeitherGivenNorSavedAsWhole(t *testing.T
 	for round := range 12 {
 		name := fmt.Sprint("order-", round)
 		request := "POST /?wait=2500ms&name=" + name
-		hung := make(chan struct{})
-		go func() {
-			defer close(hung)
-			s.Send("rome-1", "POST /hang", "")
-		}()
+		var hung sync.WaitGroup
+		for client := range 2 {
+			hung.Go(func() {
+				sendForStatus(t.Context(), clientWithOwnAddress(client), "POST", c.Gateway("rome-1")+"/hang", s.Name, "")
+			})
+		}
 		time.Sleep(1500 * time.Millisecond)
 		answer := tillOpen(s, "paris-1", request+" HTTP/1.1", "Idempotency-Key: "+name)
 		body, err := io.ReadAll(answer.Body)
-		<-hung
+		hung.Wait()
 		retry, count := s.Send("rome-1", request, "", "Idempotency-Key", name), tillCount(s, "paris-1", name)
 		t.Logf("round %d: %s %q, error: %v; its retry: %s; it is in the state %d times", round, answer.Status, body, err, retry.Outcome(), count)
 		if count == 0 && (err == nil || retry.Status == http.StatusOK) {
 			wrong++
 		}
+	}
+	if lastEvent(s, "app-failed") == "" {
+		t.Error("the app was never restarted")
 	}
 	if wrong > 0 {
 		t.Errorf("%d of 12 writes that were killed half way got a whole answer of 200", wrong)
@@ -115,15 +121,14 @@ func TestTheStateSettlesAWriteThatIsInDoubt(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
 	s := c.Deploy(tillSpec().With(rig.Spec{"writes": []any{"GET /order"}, "limits": rig.Spec{"request_timeout": "3s"}}), "--primary", "london")
-	for name, request := range map[string]string{"control": "POST /order", "get": "GET /order", "dropped": "POST /drop"} {
-		outcome := s.Send("paris-1", request+"?wait=6s&name="+name, "", "Idempotency-Key", name).Outcome()
-		if outcome == "409 no-answer" && name != "control" {
-			continue // It says that the app may still be working.
-		} else if outcome != "409 in-doubt" {
-			t.Fatalf("%s got %s", request, outcome)
-		}
+	for name, request := range map[string]string{"post": "POST /order", "get": "GET /order", "dropped": "POST /drop"} {
+		request += "?wait=8s&name=" + name
+		// That says that the app may still be working.
+		s.Expect("409 no-answer", "paris-1", request, "", "Idempotency-Key", name)
+		c.Run("restart", s.Name)
+		s.Expect("409 in-doubt", "paris-1", request, "", "Idempotency-Key", name)
 		before := tillCount(s, "paris-1", name)
-		time.Sleep(7 * time.Second)
+		time.Sleep(9 * time.Second)
 		if after := tillCount(s, "paris-1", name); after != before {
 			t.Errorf("%s was in doubt, a linearizable read then showed that it had no effect, and it took effect later", request)
 		}

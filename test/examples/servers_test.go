@@ -11,11 +11,13 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -53,14 +55,7 @@ func TestOrdinaryServersGiveEachClientItsOwnAnswer(t *testing.T) {
 				running.Go(func() { v.run(ctx, fmt.Sprint("user-", number), rand.New(rand.NewPCG(seed, number))) })
 			}
 
-			restart := func() { // A write that misses its deadline has the app killed.
-				c.Eventually("a restart", func() error {
-					if got := s.Send("paris-1", "POST /hang", "").Outcome(); got != "409 in-doubt" {
-						return errors.New(got)
-					}
-					return nil
-				})
-			}
+			restart := func() { faults.SignalApps(c, s.Primary(), syscall.SIGKILL) }
 			failOver := func() {
 				primary := s.Primary()
 				c.Must(c.Kill(t.Context(), primary))

@@ -1,7 +1,9 @@
 package app
 
 import (
+	"errors"
 	"io"
+	"os"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/socket"
@@ -12,6 +14,8 @@ type AbandonedError struct {
 	Err error
 	// Left is closed once the app has let go of the write's connection, or [LongestWrite] has passed.
 	Left <-chan struct{}
+	// IsKept says, once Left is closed, that it was the second.
+	IsKept bool
 }
 
 func (e *AbandonedError) Error() string { return e.Err.Error() }
@@ -26,12 +30,14 @@ func (cn *conn) abandon(why error) error {
 	}
 	left := make(chan struct{})
 	_ = tcp.SetReadDeadline(time.Now().Add(LongestWrite)) // a broken connection fails the read
+	abandoned := &AbandonedError{Err: why, Left: left}
 	go func() {
 		defer close(left)
 		defer cn.hangUp()
-		_, _ = io.CopyN(io.Discard, tcp, maxBufferedBytes) // Any end will do.
+		_, err := io.CopyN(io.Discard, tcp, maxBufferedBytes) // Any other end will do.
+		abandoned.IsKept = errors.Is(err, os.ErrDeadlineExceeded)
 	}()
-	return &AbandonedError{Err: why, Left: left}
+	return abandoned
 }
 
 // hangUp returns once the request's body is no longer in use.

@@ -104,7 +104,7 @@ func (a *attempt) waitTurn(ctx context.Context) (commit.Step, error) {
 		return step, nil
 	case errors.Is(a.Refusal, commit.ErrStaleKey):
 		return 0, a.p.refuse(exchange.StaleKey, a.Refusal)
-	case errors.Is(a.Refusal, admit.ErrManyPolls), errors.Is(a.Refusal, admit.ErrBarred):
+	case errors.Is(a.Refusal, admit.ErrManyPolls):
 		return 0, a.p.refuse(exchange.Full, a.Refusal)
 	}
 	return 0, a.p.refuse(exchange.Overloaded, a.Refusal)

@@ -113,7 +113,7 @@ func TestASlowAppIsGivenNoMoreWritesThanItCanFinishInTime(t *testing.T) {
 
 func TestAfterAMissedDeadlineABacklogIsLetInGently(t *testing.T) {
 	withRig(t, func(r *rig) {
-		<-r.post("fatal", "/overdue").done
+		<-r.post("fatal", "/wedged").done
 		var backlog []*call
 		for i := range usualLimit {
 			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))

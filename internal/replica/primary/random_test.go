@@ -51,7 +51,8 @@ type history struct {
 func (h *history) step() {
 	switch n := h.rng.IntN(100); {
 	case n < 25 || len(h.uris) == 0:
-		h.uris = append(h.uris, []string{"/broken", "/overdue", "/slow", "/slow", "/"}[min(h.rng.IntN(20), 4)])
+		uris := []string{"/broken", "/overdue", "/wedged", "/slow", "/slow", "/"}
+		h.uris = append(h.uris, uris[min(h.rng.IntN(20), len(uris)-1)])
 		h.write(len(h.uris) - 1)
 	case n < 50:
 		h.write(max(0, len(h.uris)-1-h.rng.IntN(12)))

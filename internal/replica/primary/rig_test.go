@@ -321,6 +321,7 @@ type counter struct {
 	cachedChanges *atomic.Uint64
 	litterChanges *atomic.Uint64
 	slowHealth    atomic.Bool
+	wedged        atomic.Bool
 	healthTime    atomic.Int64
 	exits         atomic.Uint64
 	exit          atomic.Pointer[container.ExitError]
@@ -449,6 +450,14 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 	case "/abandoned":
 		<-time.After(spec.Default().Limits.RequestTimeout)
 		return nil, &app.AbandonedError{Err: app.ErrTimeout, Left: c.finishSlow}
+	case "/wedged": // The whole app hangs.
+		c.wedged.Store(true)
+		return nil, app.ErrTimeout
+	case "/kept":
+		<-time.After(spec.Default().Limits.RequestTimeout)
+		left := make(chan struct{})
+		time.AfterFunc(app.LongestWrite, func() { close(left) })
+		return nil, &app.AbandonedError{Err: app.ErrTimeout, Left: left, IsKept: true}
 	case "/overdue":
 		return nil, app.ErrTimeout
 	case "/endless":
@@ -496,7 +505,7 @@ func (c *counter) WaitHealthy(ctx context.Context) error {
 
 func (c *counter) Exits() (uint64, bool) { return c.exits.Load(), true }
 func (*counter) Working(bool) bool       { return false }
-func (c *counter) Responsive() bool      { return !notify.Closed(c.stopping) }
+func (c *counter) Responsive() bool      { return !notify.Closed(c.stopping) && !c.wedged.Load() }
 func (c *counter) Ending() bool          { return c.lostSidecar.Load() }
 func (c *counter) Done() <-chan struct{} { return c.dead }
 

@@ -49,8 +49,8 @@ type run struct {
 	// writing counts the writes that may still get a response, and wrote is broadcast when it falls to zero.
 	writing atomic.Int32
 	wrote   notify.Signal
-	// overdue is set once a write has missed its deadline.
-	overdue    atomic.Bool
+	// served counts the writes that it has answered with success.
+	served     atomic.Uint64
 	unanswered unanswered
 	// doubts is guarded by the viewer's lock.
 	doubts visibility.Run
@@ -90,18 +90,6 @@ func (r *run) mayBeWorkingAfter(err error) bool {
 	}
 }
 
-// answersPromptly is Responsive for an app that is about to be killed, which must not wait for it.
-func (r *run) answersPromptly() bool {
-	responsive := make(chan bool, 1)
-	go func() { responsive <- r.Responsive() }()
-	select {
-	case ok := <-responsive:
-		return ok
-	case <-time.After(exitNotice):
-		return false
-	}
-}
-
 // supervisor keeps the app running.
 type supervisor struct {
 	launch func() (App, error)
@@ -124,6 +112,7 @@ type supervisor struct {
 	container App
 	// recovered is the last run that became healthy, if any has.
 	recovered atomic.Pointer[run]
+	jams      jams
 
 	mu sync.Mutex
 	// At most one of these is set, and neither to a run that is being stopped in order.

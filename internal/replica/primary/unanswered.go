@@ -8,6 +8,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"sync"
 
@@ -69,14 +70,17 @@ func (p *Primary) fateOfUnanswered(ctx context.Context, key string, version id.V
 }
 
 // hideIfAbandoned keeps cuts from readers until the app has let go of a write that ran out of time with err.
-func (p *Primary) hideIfAbandoned(current *run, err error) {
+// If it never does, only its death can end that.
+func (p *Primary) hideIfAbandoned(a *attempt, err error) {
 	abandoned, is := errors.AsType[*app.AbandonedError](err)
 	if !is || p.cfg.Spec.ReaderKind() == spec.ReadersNone {
 		return
 	}
-	endWork := p.viewer.linger()
+	current, isPoll, endWork := a.run, a.isParked(), p.viewer.linger()
 	go func() {
-		notify.Await(current.streams, abandoned.Left)
+		if notify.Await(current.streams, abandoned.Left) && abandoned.IsKept && !isPoll {
+			current.kill(fmt.Errorf("the app has long kept a write from its readers: %w", err))
+		}
 		endWork()
 		p.commits.wantCut(0)
 	}()

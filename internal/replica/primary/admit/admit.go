@@ -23,10 +23,8 @@ const Never = lane.Never
 // The reasons for a refusal.
 var (
 	ErrOverloaded = errors.New("the service has more requests than it can serve")
-	// These two are the client's own doing, and say nothing of the service's load.
+	// ErrManyPolls is the client's own doing, and says nothing of the service's load.
 	ErrManyPolls = errors.New("this client has too many long polls waiting")
-	ErrBarred    = errors.New(
-		"this client's writes have hung and had the app restarted, so they are refused for some minutes")
 )
 
 // Decision is what has become of a [Ticket].
@@ -52,8 +50,8 @@ type Ticket struct {
 	MayPoll bool
 	// SpareFiles is how many connections the app can take beside its open streams, and still have some left for others.
 	SpareFiles int64
-	// Unbarrable marks a write that is run whatever its client has done, since a refusal would cost others too.
-	Unbarrable bool
+	// ForMany marks a write whose refusal would cost other clients too, so that its client's polls do not count against it.
+	ForMany bool
 	// Alone marks a write that is to have a cut to itself, but for writes that are slow.
 	// It may be set until [Controller.EnqueueWrite].
 	Alone bool
@@ -66,10 +64,6 @@ type Ticket struct {
 	queued, parked bool
 	// apart is set if it is in one of the lanes for clients with many polls.
 	apart bool
-	// besidePoll is set for a write that was admitted while another client's request was parked.
-	besidePoll bool
-	// afterNewRead is set instead if another client's earlier read was parked while the write ran.
-	afterNewRead bool
 }
 
 type queue = lane.Lane[*Ticket]
@@ -100,7 +94,7 @@ func New(requestTimeout time.Duration) *Controller {
 		writes: newLane(), reads: newLane(), writesApart: newLane(), readsApart: newLane(), writesAlone: newLane(),
 		arrivals: map[string]time.Duration{},
 		polls:    polls{pollPaths: map[string]*pollPath{}, pollCheckAt: Never},
-		clients:  clients{pollers: map[string]*poller{}, hangs: map[string]hang{}},
+		clients:  clients{pollers: map[string]*poller{}},
 	}
 }
 
@@ -142,7 +136,7 @@ func (c *Controller) EnqueueWrite(now time.Duration, t *Ticket, gate Gate) {
 
 func (c *Controller) joinLane(now time.Duration, t *Ticket) {
 	t.queued, t.apart = true, c.belongsApart(t)
-	if err := c.objection(now, t); err != nil {
+	if err := c.objection(t); err != nil {
 		c.refuse(now, t, err)
 	} else if !c.laneOf(t).Enqueue(now, &t.slot) {
 		c.refuse(now, t, t.noRoom())
@@ -240,11 +234,11 @@ func (c *Controller) admit(now time.Duration, l *queue) {
 		switch t := slot.Request; {
 		case !admitted:
 			c.refuse(now, t, t.noRoom())
-		case !t.apart && c.belongsApart(t), c.barred(now, t): // Its client has become known while it waited.
+		case !t.apart && c.belongsApart(t): // Its client has become known while it waited.
 			l.Withdraw(slot)
 			c.joinLane(now, t)
 		default:
-			t.queued, t.besidePoll = false, t.Write && c.othersPoll(t)
+			t.queued = false
 			if t.Alone { // The next gate will say so too.
 				c.gate.Shut = true
 			}
@@ -277,14 +271,10 @@ func (c *Controller) DrainBegan(now time.Duration) {
 }
 
 // MissedDeadline notes that the app is being restarted because a write took too long.
-// toBlame says that it was the write's own doing.
-func (c *Controller) MissedDeadline(now time.Duration, t *Ticket, toBlame bool) {
-	now = c.lock(now)
+func (c *Controller) MissedDeadline(t *Ticket) {
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.laneOf(t).MissedDeadline()
-	if toBlame && c.several && !t.parked {
-		c.blame(now, t)
-	}
 }
 
 func (c *Controller) lanes() [5]*queue {

@@ -102,8 +102,6 @@ func (c *Controller) park(now time.Duration, t *Ticket) *pollPath {
 	c.laneOf(t).Withdraw(&t.slot)
 	if t.Write {
 		c.parkedWrites++
-	} else {
-		c.excuseWritesAfter(t)
 	}
 	path := c.pollPaths[t.Path]
 	if path == nil {

@@ -1,0 +1,118 @@
+package primary
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// postFrom returns a write that has ended.
+func (r *rig) postFrom(client, uri string) *call {
+	c := r.sendFrom(r.t.Context(), client, http.MethodPost, uri, fmt.Sprint(client, uri, time.Now().UnixNano()))
+	<-c.done
+	return c
+}
+
+func (r *rig) expectRestarts(since, want int32) {
+	r.t.Helper()
+	<-time.After(time.Second)
+	if got := r.launches.Load() - since; got != want {
+		r.t.Errorf("the app was restarted %d times, and not %d", got, want)
+	}
+}
+
+func TestOneWriteThatHangsCostsOtherClientsNoRestart(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expectService(time.Second)
+		r.expect(r.postFrom(stranger, "/hang"), "no-answer")
+		r.expectService(time.Second)
+		r.expectRestarts(1, 0)
+	})
+}
+
+func TestHangingWritesRestartNothingWhileOthersAreAnswered(t *testing.T) {
+	for _, client := range []string{stranger, "10.0.0.66", exchange.InnerAddress.String()} {
+		for _, isQueued := range []bool{false, true} {
+			withRig(t, func(r *rig) {
+				for i := range 6 {
+					c := r.send(r.t.Context(), &exchange.Request{
+						Method: http.MethodPost, URI: "/hang", Write: true, Key: fmt.Sprint("hang ", i), Queued: isQueued,
+						Header: http.Header{"X-Forwarded-For": {client}},
+					})
+					r.expectService(time.Second)
+					<-c.done
+					r.expect(c, "no-answer")
+				}
+				if c := r.postFrom(client, "/"); c.err != nil {
+					t.Errorf("the next write from %s got %v", client, c.err)
+				}
+				r.expectRestarts(1, 0)
+			})
+		}
+	}
+}
+
+// A lone client may be a load balancer in front of an app whose writes all wait for one lock.
+func TestOneClientsWritesSeldomRestartAnAppThatFinishesNoOther(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.postFrom(stranger, "/hang"), "no-answer")
+		r.expect(r.postFrom(stranger, "/hang"), "in-doubt")
+		for range loneJamInterval/spec.Default().Limits.RequestTimeout - 1 {
+			r.expect(r.postFrom(stranger, "/hang"), "no-answer")
+		}
+		r.expect(r.postFrom(stranger, "/hang"), "in-doubt")
+		r.expectRestarts(1, 2)
+	})
+}
+
+func TestAnAppWhoseWritesAreJammedIsRestartedThoughItIsHealthy(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for range 3 {
+			r.expect(r.postFrom(stranger, "/hang"), "no-answer")
+			r.expect(r.postFrom(customer, "/hang"), "in-doubt")
+		}
+		r.expectRestarts(1, 3)
+		r.expectService(time.Second)
+	})
+}
+
+func TestAWriteThatHangsRestartsAnAppThatFailsItsHealthCheck(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.health = "/healthz"
+		r.failOver()
+		r.expectService(time.Second)
+		launches := r.launches.Load()
+		r.expect(r.postFrom(stranger, "/hang"), "no-answer")
+		r.expectService(time.Second)
+		r.primary.app.current().App.(*counter).slowHealth.Store(true)
+		r.expect(r.postFrom(stranger, "/hang"), "in-doubt")
+		r.expectRestarts(launches, 1)
+	})
+}
+
+func TestReadersAreShownNothingUntilAnAppThatKeepsAWriteIsDead(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.readers = spec.ReadersSnapshot
+		r.failOver()
+		r.expectService(time.Second)
+		launches := r.launches.Load()
+		r.expect(r.postFrom(stranger, "/kept"), "no-answer")
+		<-time.After(app.LongestWrite - time.Minute)
+		r.expectService(time.Second)
+		r.expectRestarts(launches, 0)
+		if !r.primary.viewer.isHiding() {
+			t.Error("readers are shown a write that the app is working on")
+		}
+		<-time.After(time.Minute)
+		r.expectService(time.Second)
+		r.expectRestarts(launches, 1)
+		if r.primary.viewer.isHiding() {
+			t.Error("readers are still shown nothing")
+		}
+	})
+}
