@@ -4,8 +4,6 @@ const orders = "/data/orders";
 async function serve(request, answer) {
   const url = new URL(request.url, "http://app"), name = url.searchParams.get("name");
   switch (url.pathname) {
-    case "/hang":
-      return;
     case "/item":
       return answer.writeHead(204).end(`deleted ${name}`);
     case "/events":

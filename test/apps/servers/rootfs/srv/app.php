@@ -6,9 +6,6 @@ while (ob_get_level()) {
 }
 ob_implicit_flush();
 switch (parse_url($_SERVER["REQUEST_URI"], PHP_URL_PATH)) {
-    case "/hang":
-        sleep(3600);
-        break;
     case "/item":
         http_response_code(204);
         echo "deleted $name";

@@ -26,8 +26,6 @@ def answer(target, user, read_body):
     url = urllib.parse.urlsplit(target)
     query = dict(urllib.parse.parse_qsl(url.query))
     name = query.get("name", "")
-    if url.path == "/hang":
-        time.sleep(3600)
     if url.path == "/item":
         return 204, "text/plain", f"deleted {name}".encode()
     if url.path == "/events":
