@@ -15,8 +15,8 @@ import (
 const (
 	// healthPatience is how long an app that has left a write hanging may take to show that it is well.
 	healthPatience = 2 * time.Second
-	// loneJamInterval is how often one client's writes can have the app restarted. That client may be a load balancer,
-	// whose users need the restart, or a stranger at a service to which nobody else is writing.
+	// loneJamInterval is how often one client's writes can have the app restarted while others use it. That client may be
+	// a load balancer, whose users need the restart, or a stranger at a service to which nobody else is writing.
 	loneJamInterval = app.LongestWrite
 )
 
@@ -38,7 +38,7 @@ type hang struct {
 }
 
 // isJammed reports whether the app has finished no write since it was given this one, or the last that hung.
-func (j *jams) isJammed(now time.Duration, h hang) bool {
+func (j *jams) isJammed(now time.Duration, h hang, hasOthers bool) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if h.run.served.Load() != h.served {
@@ -46,7 +46,7 @@ func (j *jams) isJammed(now time.Duration, h hang) bool {
 	}
 	last := j.last
 	j.last = h
-	if last == h && now >= j.loneFrom {
+	if last == h && (!hasOthers || now >= j.loneFrom) {
 		j.loneFrom = now + loneJamInterval
 		return true
 	}
@@ -65,7 +65,9 @@ func (p *Primary) restartIfHung(a *attempt, served uint64, err error) {
 	if a.isParked() && current.Responsive() { // A long poll may outlast any deadline.
 		return
 	}
-	if p.app.jams.isJammed(p.now(), hang{current, served, a.Ticket.Client}) || !current.isWell(p.cfg.Spec.Health != "") {
+	client := a.Ticket.Client
+	isJammed := p.app.jams.isJammed(p.now(), hang{current, served, client}, p.admission.HasOthersSince(a.began, client))
+	if isJammed || !current.isWell(p.cfg.Spec.Health != "") {
 		p.admission.MissedDeadline(&a.Ticket)
 		current.kill(fmt.Errorf("the app did not finish a write: %w", err))
 	}

@@ -57,28 +57,35 @@ func TestHangingWritesRestartNothingWhileOthersAreAnswered(t *testing.T) {
 	}
 }
 
-// A lone client may be a load balancer in front of an app whose writes all wait for one lock.
-func TestOneClientsWritesSeldomRestartAnAppThatFinishesNoOther(t *testing.T) {
+func TestOneClientsWritesSeldomRestartAnAppThatOthersOnlyRead(t *testing.T) {
 	withRig(t, func(r *rig) {
-		r.expect(r.postFrom(stranger, "/hang"), "no-answer")
-		r.expect(r.postFrom(stranger, "/hang"), "in-doubt")
-		for range loneJamInterval/spec.Default().Limits.RequestTimeout - 1 {
-			r.expect(r.postFrom(stranger, "/hang"), "no-answer")
+		hang := func(want string) {
+			t.Helper()
+			time.AfterFunc(time.Second, func() { r.sendFrom(r.t.Context(), customer, http.MethodGet, "/", "") })
+			r.expect(r.postFrom(stranger, "/hang"), want)
 		}
-		r.expect(r.postFrom(stranger, "/hang"), "in-doubt")
+		hang("no-answer")
+		hang("in-doubt")
+		for range loneJamInterval/spec.Default().Limits.RequestTimeout - 1 {
+			hang("no-answer")
+		}
+		hang("in-doubt")
 		r.expectRestarts(1, 2)
 	})
 }
 
+// The second hanging write of each pair is another client's, or there is only one, which may be a load balancer.
 func TestAnAppWhoseWritesAreJammedIsRestartedThoughItIsHealthy(t *testing.T) {
-	withRig(t, func(r *rig) {
-		for range 3 {
-			r.expect(r.postFrom(stranger, "/hang"), "no-answer")
-			r.expect(r.postFrom(customer, "/hang"), "in-doubt")
-		}
-		r.expectRestarts(1, 3)
-		r.expectService(time.Second)
-	})
+	for _, second := range []string{customer, stranger} {
+		withRig(t, func(r *rig) {
+			for range 3 {
+				r.expect(r.postFrom(stranger, "/hang"), "no-answer")
+				r.expect(r.postFrom(second, "/hang"), "in-doubt")
+			}
+			r.expectRestarts(1, 3)
+			r.expectService(time.Second)
+		})
+	}
 }
 
 func TestAWriteThatHangsRestartsAnAppThatFailsItsHealthCheck(t *testing.T) {

@@ -110,7 +110,7 @@ func (c *Controller) Arrive(now time.Duration, t *Ticket) {
 	now = c.lock(now)
 	defer c.mu.Unlock()
 	t.slot = lane.Ticket[*Ticket]{Request: t, Arrived: now}
-	c.noteClient(t)
+	c.noteClient(now, t)
 	switch {
 	case t.Write:
 	case t.AnyCopy && c.writes.Overloaded(now):

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/fair"
@@ -18,7 +17,9 @@ type clients struct {
 	// several is set once a request has come from another client than the first. Until then
 	// there is nobody to protect, and the one address may be a load balancer's.
 	several bool
-	first   string
+	// last sent the latest request, and another client the one at otherAt.
+	last            string
+	lastAt, otherAt time.Duration
 
 	pollers map[string]*poller
 }
@@ -31,11 +32,21 @@ type poller struct {
 	unanswered int
 }
 
-func (c *clients) noteClient(t *Ticket) {
-	if client := t.Client; client != "" { // A node's own requests have none.
-		c.first = cmp.Or(c.first, client)
-		c.several = c.several || client != c.first
+func (c *clients) noteClient(now time.Duration, t *Ticket) {
+	if t.Client == "" { // A node's own requests have none.
+		return
 	}
+	if c.last != "" && t.Client != c.last {
+		c.several, c.otherAt = true, c.lastAt
+	}
+	c.last, c.lastAt = t.Client, now
+}
+
+// HasOthersSince reports whether any client but one has sent a request since a time.
+func (c *Controller) HasOthersSince(since time.Duration, client string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.several && (c.otherAt >= since || c.last != client && c.lastAt >= since)
 }
 
 func (c *clients) belongsApart(t *Ticket) bool {
