@@ -34,6 +34,7 @@ type primary struct {
 	doubts visibility.Run
 	writes drain.Writes
 	work
+	prompting
 	started time.Duration
 	term    id.Term
 
@@ -64,12 +65,15 @@ func newPrimary(r *replica) (*primary, error) {
 	// A short deadline makes for a low limit, so that requests queue.
 	p.admission = admit.New(pick(r.w, time.Second, time.Minute))
 	hasReaders := r.w.oneIn(2)
-	p.pipeline = commit.New(commit.Config{Admission: p.admission, Committed: head.Version(), HasReaders: hasReaders})
 	p.rules = visibility.Config{HasReaders: hasReaders, LongestWrite: longestWrite, Last: visibility.Verdict{Quiet: true}}
-	if r.w.LongWork {
+	if r.w.LongWork || r.w.WriteLog {
 		p.rules.Live, p.rules.HasHealth = hasReaders && r.w.oneIn(2), r.w.oneIn(2)
 	}
+	p.pipeline = commit.New(commit.Config{
+		Admission: p.admission, Committed: head.Version(), HasReaders: hasReaders, HasLiveReaders: p.rules.Live,
+	})
 	p.judge, p.streams = visibility.New(p.rules), map[*streamedWrite]bool{}
+	p.wasPrompt = map[id.Version]bool{}
 	options := r.w.service.ledgerOptions
 	options.Random = noise{r.rng}
 	p.ledger, err = ledger.Open(head, options)
@@ -155,8 +159,10 @@ func (p *primary) take(a *attempt, step commit.Step) error {
 	case commit.Run:
 		return p.run(a)
 	case commit.Release:
+		p.checkRelease(a)
 		p.w.service.answered(a)
 	case commit.Confirm:
+		p.checkRelease(a)
 		p.confirm(a)
 	case commit.Replay:
 		p.w.service.replayed(a)
@@ -191,6 +197,7 @@ func (p *primary) run(a *attempt) (err error) {
 		}
 		return err
 	}
+	p.varyLog()
 	p.judge.BeginWrite(p.changes)
 	p.writes.Sent(&a.drained)
 	p.halfDone, p.begun, p.changes = p.halfDone+1, p.begun+1, p.changes+1
@@ -226,19 +233,20 @@ func (p *primary) perform(task commit.Task) error {
 		p.cutting = true
 		judged := watchedCut{p.judge.BeginCut(p.now(), &p.doubts, true, task.Quiet), p.isIdle() && task.Quiet, p.begun}
 		takes := p.w.upTo(pick(p.w, time.Millisecond, time.Millisecond, 10*time.Millisecond))
-		p.later(takes, func() error { return p.seal(judged) })
+		p.later(takes, func() error { return p.seal(judged, task.Prompt) })
 	} else if task.Kind != commit.WriteLedger {
 		return nil
 	}
 	return task.WriteTo(p.ledger, p.now()*ledgerSpeed, p.head.Version()+1)
 }
 
-func (p *primary) seal(judged watchedCut) error {
+func (p *primary) seal(judged watchedCut, isPrompt bool) error {
 	cut, err := p.head.Seal()
 	if err != nil {
 		return err
 	}
 	p.cutting = false
+	p.noteSeal(isPrompt)
 	isReported, quiet := p.judgeCut(judged, cut != nil), judged.Verdict.Quiet
 	p.pipeline.Sealed(p.now(), commit.Sealing{Version: p.head.Version(), Empty: cut == nil, Ships: isReported})
 	if !isReported {
@@ -274,7 +282,7 @@ func (p *primary) ship() error {
 		p.pipeline.Shipped(p.now())
 	}
 	if len(p.outbox) > 0 {
-		p.later(p.w.upTo(100*time.Millisecond), p.ship)
+		p.later(p.w.upTo(p.dawdling()), p.ship)
 		p.w.tempt(p.n)
 	}
 	if p.w.storm && p.w.oneIn(100) { // It fails while this entry is in flight.

@@ -326,3 +326,14 @@ func TestALoneVoterOutlivesForgettingThatTheOtherHasLeft(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestServiceKeepsItsPromisesWithPromptCuts(t *testing.T) {
+	t.Parallel()
+	sample(t, Config{WriteLog: true}, "prompt cut", "released by a prompt cut", "released ahead of live readers",
+		"in doubt", "replayed", "confirmed read", "handover", "deploy", "asleep", "primary failed")
+}
+
+func TestServiceKeepsItsPromisesWithPromptCutsBesideLongWork(t *testing.T) {
+	t.Parallel()
+	sample(t, Config{WriteLog: true, LongWork: true}, "released by a prompt cut", "health asked", "cut beside a lock")
+}

@@ -71,7 +71,8 @@ func newCommitter(life *lifetime, cfg *Config, keys *ledger.Ledger, admission *a
 		taskDue: make(chan struct{}, 1), roomForStart: cfg.RoomForStart, appMaySave: cfg.Spec.Grace() > 0,
 		pipeline: commit.New(commit.Config{
 			Admission: admission, Committed: cfg.Head.Version(), HasReaders: cfg.Spec.ReaderKind() != spec.ReadersNone,
-			LongRoom: keys.RoomBesideLongWrites(cfg.Spec.Resources.DiskBytes),
+			HasLiveReaders: cfg.Spec.ReaderKind() == spec.ReadersLive,
+			LongRoom:       keys.RoomBesideLongWrites(cfg.Spec.Resources.DiskBytes),
 		}),
 	}
 	c.shipper = newShipper(c, cfg)

@@ -35,7 +35,7 @@ type sparing struct {
 
 // CutPromptly is [Mount.Cut] for a version that no reader will be shown. It needs no pause in the app's logged
 // writes, and usually no word with the flusher. So it promises less: a disposable file may be as an earlier cut had
-// it, and so may the list of held locks.
+// it, and so may the list of held locks. All else is as of an instant after the call, so responses may leave with it.
 func (m *Mount) CutPromptly(ctx context.Context, freezer Freezer, seal func() error) error {
 	return m.cut(ctx, freezer, cutting{seal: seal, prompt: true})
 }
@@ -113,6 +113,23 @@ func (m *Mount) canCopy(f flusher.File) bool {
 	n, _ := fs.nodes.get(inode)
 	attr, err := fs.view.Lookup(n.dir, n.name)
 	return err == nil && attr.Inode == inode && attr.Size <= flusher.MaxCopyBytes
+}
+
+// sparedWithKnownTimes returns the spared files about whose times the flusher need not be asked. A copy brings its own.
+func (m *Mount) sparedWithKnownTimes() map[volume.Inode]bool {
+	known, l := make(map[volume.Inode]bool, len(m.spared)), &m.fs.log
+	for _, f := range m.copied {
+		known[volume.Inode(f.Node)] = true
+	}
+	l.with(func() {
+		for inode := range m.spared {
+			if f := l.files[inode]; f != nil && f.logged {
+				attr, err := m.fs.view.GetAttr(inode)
+				known[inode] = err == nil && l.log.HasTimes(f.unmapped, attr.Mtime, attr.Ctime)
+			}
+		}
+	})
+	return known
 }
 
 // storeCopies ends a pass that was empty. No writeback has come since the copies were read, so a page that has changed

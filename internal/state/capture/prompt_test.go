@@ -3,12 +3,15 @@ package capture
 import (
 	"context"
 	"fmt"
+	"os"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAPromptCutLeavesOutOnlyWhatIsDisposableNow(t *testing.T) {
@@ -97,5 +100,35 @@ func TestPromptCutsBecomeRareOnlyIfMostOfThemHaveToFlush(t *testing.T) {
 	}
 	if often, seldom := promptCuts(2), promptCuts(100); often > cuts/50 || seldom < cuts*95/100 {
 		t.Errorf("of %d cuts, %d were prompt if half of those flush, and %d if few do", cuts, often, seldom)
+	}
+}
+
+// A response may show them, and leaves with such a cut.
+func TestAPromptCutHasTheTimesThatAFailedWriteMoved(t *testing.T) {
+	t.Parallel()
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	mtime := func() int64 { return new(p.must(call{Op: "stats"}).Stats["f"].Mtim).Nano() }
+	p.must(call{Op: "open", Slot: 1, Path: "f", Flags: os.O_RDWR | unix.O_DIRECT})
+	p.commit()
+	before := mtime()
+	eventually(t, "a failed write moves the mtime", func() bool {
+		p.mustFail(syscall.EFAULT, call{Op: "writeUnreadable", Slot: 1})
+		return mtime() != before
+	})
+	check(t, p.CutPromptly(t.Context(), p, func() error { return sealAndCommit(p.volume, p.head) }))
+	if got, want := testkit.Must(p.head.Lookup(volume.RootInode, "f")).Mtime, mtime(); got != want {
+		t.Errorf("the cut has an mtime of %d, and the app has seen %d", got, want)
+	}
+}
+
+func TestALoggedFilesTimesNeedNoWordWithTheFlusher(t *testing.T) {
+	t.Parallel()
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p.must(call{Op: "write", Text: "new"})
+	p.commit()
+	p.flushMu.Lock()
+	defer p.flushMu.Unlock()
+	if len(p.spared) != 1 || len(p.sparedTimes) != 0 {
+		t.Errorf("the flusher was asked about %d of %d logged files", len(p.sparedTimes), len(p.spared))
 	}
 }

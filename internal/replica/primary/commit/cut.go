@@ -35,7 +35,7 @@ type cut struct {
 	held []*Attempt
 	// blocksApp says that the app itself is waiting for it. See [Pipeline.Hurry].
 	blocksApp bool
-	// A prompt cut holds no attempt, and returns to the phase that it interrupted.
+	// A prompt cut returns to the phase that it interrupted.
 	prompt      bool
 	interrupted phase
 
@@ -300,11 +300,7 @@ func (p *Pipeline) beginSeal(now time.Duration, prompt bool) Task {
 		}
 	}
 	if prompt {
-		p.next.held, p.next.blocksApp, c.held, c.prompt, c.interrupted = c.held, c.blocksApp, nil, true, was
-		for _, a := range p.next.held {
-			a.heldFor = p.next
-		}
-		task.Prompt = true
+		c.prompt, c.interrupted, task.Prompt, task.Quiet = true, was, true, false
 		return task
 	}
 	p.dueAt = Never
@@ -344,7 +340,9 @@ type Sealing struct {
 // must hold back the app's other writes too, for as long as it is.
 func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
 	c := p.sealing
-	if !c.prompt {
+	if c.prompt {
+		p.promptTime += (min(now-p.sealAt, 2*p.promptTime+responseInterval) - p.promptTime) / 8
+	} else {
 		p.sealTime += (min(now-p.sealAt, 2*p.sealTime+patience) - p.sealTime) / 8 // One large cut counts for little.
 	}
 	c.sealed, c.sealedAt, c.version, c.empty, c.writtenBytes = true, now, s.Version, s.Empty, s.WrittenBytes

@@ -141,8 +141,8 @@ type Config struct {
 	Committed id.Version
 	// Admission is told the gate, and lets writes through it.
 	Admission *admit.Controller
-	// HasReaders says that readers depend on quiet cuts.
-	HasReaders bool
+	// HasReaders says that readers depend on quiet cuts, and HasLiveReaders that reads wait for the latest.
+	HasReaders, HasLiveReaders bool
 }
 
 // Pipeline is the state of one primary. Times are on a monotonic clock that starts with it.
@@ -165,8 +165,11 @@ func New(cfg Config) *Pipeline {
 	return &Pipeline{
 		admission: cfg.Admission, claims: map[string][]*Attempt{},
 		gateState: gateState{responseRoom: math.MaxInt32, longRoom: cfg.LongRoom},
-		cutter:    cutter{next: &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders},
-		window:    window{committed: cfg.Committed, revealed: cfg.Committed},
+		cutter: cutter{
+			prompter: prompter{hasLiveReaders: cfg.HasLiveReaders},
+			next:     &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders,
+		},
+		window: window{committed: cfg.Committed, revealed: cfg.Committed},
 	}
 }
 

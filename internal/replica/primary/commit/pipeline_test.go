@@ -1,7 +1,9 @@
 package commit
 
 import (
+	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -72,10 +74,15 @@ func (s *scene) do(verb, arg string) {
 			s.newest++
 		}
 		s.Sealed(s.now, Sealing{Version: s.newest, Empty: arg == "empty"})
-	case "commit":
-		s.Committed(s.now, 0, s.newest)
+	case "commit": // up to a version, or all
+		version, _ := strconv.Atoi(arg)
+		s.Committed(s.now, 0, cmp.Or(id.Version(version), s.newest))
 	case "revealed":
-		s.said = append(s.said, fmt.Sprint(s.Revealed(s.newest), " of ", s.newest))
+		s.said = append(s.said, fmt.Sprint(s.Revealed(s.committed), " of ", s.committed))
+	case "live":
+		s.hasLiveReaders = true
+	case "hurry":
+		s.Hurry(a)
 	case "burst":
 		s.NoteBurst(s.now)
 	case "log":

@@ -2,8 +2,10 @@ package commit
 
 import "testing"
 
-// afterAQuietCut leaves the writes b and c running, with a cut allowed at once.
+// afterAQuietCut leaves the writes b and c running, with a cut allowed at once. There are live readers, and commits
+// take no time, so only bursts are cut promptly.
 const afterAQuietCut = `
+		live
 		log on
 		wait 1s
 		write a    -> look up a
@@ -23,7 +25,6 @@ func TestAPromptCutListsTheRunningWritesAndRevealsNothing(t *testing.T) {
 		write b2
 		burst      -> record c as running, seal promptly
 		sealed
-		revealed   -> 2 of 2
 		commit
 		revealed   -> 1 of 2
 		finish c   -> record c, seal quietly
@@ -76,6 +77,90 @@ func TestNoCutIsPromptInADrainOrOnceTheLogHasEnded(t *testing.T) {
 		finish b   -> record b
 		finish c   -> record c, seal quietly`)
 	}
+}
+
+// afterASlowCommit leaves the writes b, c and d running, 2 ms after a usual cut. Commits take about 10 ms.
+const afterASlowCommit = `
+		log on
+		wait 1s
+		write a    -> look up a
+		absent a   -> run a
+		finish a   -> record a, seal quietly
+		sealed
+		wait 80ms
+		commit     -> release a
+		read r     -> run r
+		finish r   -> seal quietly
+		sealed empty -> confirm r
+		write b    -> look up b
+		absent b   -> run b
+		write c    -> look up c
+		absent c   -> run c
+		write d    -> look up d
+		absent d   -> run d
+		wait 2ms`
+
+const bIsCutPromptly = `
+		finish b   -> record b, record c as running, record d as running, seal promptly
+		sealed`
+
+func TestWithoutLiveReadersAResponseLeavesWithAPromptCut(t *testing.T) {
+	play(t, afterASlowCommit+bIsCutPromptly+`
+		finish c
+		commit     -> release b
+		revealed   -> 2 of 2
+		wait 2ms   -> record c, seal promptly
+		sealed
+		commit     -> release c
+		wait 6ms
+		finish d   -> record d, seal quietly`)
+}
+
+func TestAUsualCutFollowsAPromptOneThoughNothingWaitsForIt(t *testing.T) {
+	play(t, afterASlowCommit+bIsCutPromptly+`
+		commit     -> release b
+		wait 50ms  -> seal`)
+}
+
+func TestWithLiveReadersAResponseLeavesOnlyJustAheadOfAUsualCut(t *testing.T) {
+	usualCut := `
+		finish c   -> record c
+		finish d   -> record d, seal quietly
+		sealed`
+	play(t, "live"+afterASlowCommit+bIsCutPromptly+`
+		wait 2ms`+usualCut+`
+		commit 2   -> release b
+		revealed   -> 2 of 2`)
+	play(t, "live"+afterASlowCommit+bIsCutPromptly+`
+		wait 8ms`+usualCut+`
+		commit 2
+		revealed   -> 1 of 2
+		commit 3   -> release b, release c, release d
+		revealed   -> 3 of 3`)
+}
+
+func TestAWithheldResponseLeavesWithALaterPromptCutThatIsCloseEnough(t *testing.T) {
+	play(t, "live"+afterASlowCommit+bIsCutPromptly+`
+		wait 8ms
+		burst      -> seal promptly
+		sealed
+		finish c   -> record c
+		finish d   -> record d, seal quietly
+		sealed
+		commit 2
+		commit 3   -> release b
+		revealed   -> 2 of 3`)
+}
+
+func TestWhatTheAppWaitsForIsNeverWithheld(t *testing.T) {
+	play(t, "live"+afterASlowCommit+bIsCutPromptly+`
+		read s     -> run s
+		finish s
+		hurry s
+		burst
+		wait 750us -> seal
+		sealed
+		commit     -> release b, release s`)
 }
 
 func TestABurstIsCutOnlyWhileAWriteIsRunning(t *testing.T) {

@@ -29,7 +29,7 @@ const maxProposedBytes = 32 << 20
 // window is the part of a [Pipeline] that follows cuts from their seal to their commit.
 type window struct {
 	committed id.Version
-	// revealed is the last committed version but for those of prompt cuts, of which no client can know anything.
+	// revealed is the last committed version but for those of prompt cuts that have released nothing.
 	revealed      id.Version
 	pending       []*cut // oldest first
 	unshipped     int
@@ -76,10 +76,7 @@ func (p *Pipeline) progress(now time.Duration) {
 		if !c.empty {
 			p.commitTime += (now - c.sealedAt - p.commitTime) / 8
 		}
-		if !c.prompt {
-			p.revealed = c.version
-		}
-		p.release(c)
+		p.releaseInTurn(c)
 	}
 	if p.phase == stalled && p.withinBounds(now) {
 		p.phase, p.stalledFor = p.lastSealed.interrupted, p.stalledFor+now-p.stalledAt

@@ -2,6 +2,7 @@ package writelog
 
 import (
 	"math"
+	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf/asm"
@@ -46,6 +47,16 @@ func (p *Programs) peek(structure uint64, offset int32) uint32 {
 		return unreadable
 	}
 	return attr.result
+}
+
+// HasTimes reports whether the kernel has these times for a file, in nanoseconds since 1970. It makes four system calls.
+func (l *Log) HasTimes(file Unmapped, mtime, ctime int64) bool {
+	p := l.programs
+	has := func(seconds, nanos int32, want int64) bool {
+		const second = int64(time.Second)
+		return p.peek(file.inodeAt, nanos) == uint32(want%second) && p.peek(file.inodeAt, seconds) == uint32(want/second)
+	}
+	return has(p.layout.mtimeSeconds, p.layout.mtimeNanos, mtime) && has(p.layout.ctimeSeconds, p.layout.ctimeNanos, ctime)
 }
 
 // peekAddress returns a pointer that does not change.
