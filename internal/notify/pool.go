@@ -18,6 +18,8 @@ type Pool struct {
 	// unused counts those at the start of idle that have been there since the last sweep.
 	unused   int
 	sweeping bool
+
+	errands errands
 }
 
 // Go is the go statement: it never waits for another function to end. A nil Pool reuses nothing.
