@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,7 +41,7 @@ func (c *Container) Changes(skip func(path string) bool) (changes []Change, err 
 		if !each.config.Layer.ReadOnly {
 			continue
 		}
-		if info, err := each.upper.Stat(); err == nil && info.Size() == emptyDirBytes {
+		if isEmptyInMemory(each.upper) {
 			continue // Most readers write nothing, and each of their answers comes here.
 		}
 		l := changeList{skip: skip, sidecar: each.sidecarName(), entriesLeft: maxListedEntries}
@@ -50,6 +51,14 @@ func (c *Container) Changes(skip func(path string) bool) (changes []Change, err 
 		changes = append(changes, l.found...)
 	}
 	return changes, nil
+}
+
+// isEmptyInMemory takes a directory on a tmpfs. The call cannot block there, so it need not wake Go's monitor thread.
+func isEmptyInMemory(dir *os.File) bool {
+	var info unix.Stat_t // Its size stays zero at a failure.
+	stat := func(fd uintptr) { _, _, _ = unix.RawSyscall(unix.SYS_FSTAT, fd, uintptr(unsafe.Pointer(&info)), 0) }
+	raw, err := dir.SyscallConn()
+	return err == nil && raw.Control(stat) == nil && info.Size == emptyDirBytes
 }
 
 // WithChanged calls use with the directory that has a change's file.

@@ -36,6 +36,7 @@ func (r *Reader) newMount(in *instance, dir string, view *volume.View) (_ *share
 	m := &sharedMount{view: view}
 	m.containers.Store(1)
 	m.Mount, err = capture.New(dir, view, app.ForLayers(in.launcher.Spec, capture.Options{
+		WriteLog: r.cfg.WriteLog, AlwaysLog: r.cfg.AlwaysLog,
 		Follow: true, Locks: in.live, Disposable: in.launcher.Spec.Disposable, UnnamedCompanions: true,
 		MaxPrivateBytes: maxPrivateBytes, Reads: r.cfg.Reads, Logger: r.cfg.Logger,
 		Processes: func() ([]int, error) { return m.running.Load().Pids() },

@@ -23,9 +23,9 @@ func (in *instance) tamperings() error {
 	if err := judge(in.mount.Tamperings()); err != nil {
 		return err
 	}
-	litter := layout.LitterOf(in.launcher.Spec)
 	changes, err := in.changesInMemory()
 	for _, change := range changes {
+		litter := layout.LitterOf(in.launcher.Spec)
 		// An overlay leaves the directory of a temporary file behind, and copies a lock file that is merely opened.
 		isBare := change.IsEmptyDir() && litter.Includes(change.Path) ||
 			change.Size() == 0 && layers.IsProcessFile(change.Path)

@@ -58,6 +58,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/blockset"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -78,6 +79,9 @@ type Config struct {
 	// OnEvent tells the tenant why a reader was restarted or demoted, or failed.
 	// Repeats are thinned out.
 	OnEvent func(kind, message string)
+	// WriteLog and AlwaysLog are for [capture.Options].
+	WriteLog  func() *writelog.Programs
+	AlwaysLog bool
 }
 
 // The kinds of event.

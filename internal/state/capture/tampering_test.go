@@ -67,6 +67,15 @@ func TestEveryChangeByAReaderIsFound(t *testing.T) {
 			f.must(test.calls...)
 			f.wantTampering(test.want)
 		})
+		t.Run(name+" beside the kernel's word", func(t *testing.T) {
+			programs := withLog(t, Options{}).WriteLog()
+			_, f := startWithFile(t)
+			f.kernel.Store(programs)
+			f.must(create(0, "d/f"))
+			f.settle()
+			f.must(test.calls...)
+			f.wantTampering(test.want)
+		})
 	}
 }
 

@@ -17,7 +17,8 @@ type file struct {
 	fd                int
 	tracked, writable bool
 	locked            bool
-	copy              []byte // a buffer for [mount.copies]
+	copy              []byte      // a buffer for [mount.copies]
+	isAtRest          func() bool // for [Locker.Flush]
 }
 
 func (s fileSet) get(node uint64) *file {

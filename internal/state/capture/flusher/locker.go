@@ -75,15 +75,23 @@ func (l *Locker) Hold(wanted []locks.Lock) error {
 // Flush does what a pass does, for those of the writable files that wanted chooses. For a clean file it waits for nobody.
 // A file that is likely to be dirty is better left to the flusher: if the node is killed together with
 // its flusher while it waits here, nothing aborts the mount.
-func (l *Locker) Flush(wanted func(node uint64) bool) error {
+// restOf, if set, returns what tells that a descriptor's file needs no flush.
+func (l *Locker) Flush(wanted func(node uint64) bool, restOf func(fd int) func() bool) error {
 	if err := l.files.openAll(l.link.borrow); err != nil {
 		return err
 	}
 	for node, f := range l.files.opened {
-		if f.writable && wanted(node) {
-			if err := unix.Fsync(f.fd); err != nil {
-				return err
-			}
+		if !f.writable || !wanted(node) {
+			continue
+		}
+		if f.isAtRest == nil && restOf != nil {
+			f.isAtRest = restOf(f.fd)
+		}
+		if f.isAtRest != nil && f.isAtRest() {
+			continue
+		}
+		if err := unix.Fsync(f.fd); err != nil {
+			return err
 		}
 	}
 	return nil

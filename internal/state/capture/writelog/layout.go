@@ -22,6 +22,8 @@ type layout struct {
 	taskMemory, memoryTable, tableOwner, taskStack, stackPages int32
 
 	mtimeSeconds, mtimeNanos, ctimeSeconds, ctimeNanos int32
+
+	rest restLayout
 }
 
 // readLayout decodes all of the kernel's BTF, and keeps none of it.
@@ -71,5 +73,7 @@ func readLayout() (l layout, err error) {
 		ctimeSeconds:  field("inode", 8, "i_ctime_sec"),
 		ctimeNanos:    field("inode", 4, "i_ctime_nsec"),
 	}
-	return l, types.Err()
+	err = types.Err()
+	l.rest = readRestLayout(types)
+	return l, err
 }
