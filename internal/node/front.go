@@ -182,18 +182,12 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		clients := n.divertTLS(ctx, secure, port.LimitClients(secure, f.secure, f.limits))
 		f.servers.Add(secure)
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
-		parts.Go(func() error { return untilClosed(secure.Serve(clients)) })
+		f.serve(parts, secure, clients, nil)
 	}
 	limited := port.LimitClients(plain, f.plain, f.limits)
 	parts.Go(func() error { n.servePublicPorts(ctx, limited); return nil })
 	parts.Go(func() error { return untilClosed(f.innerServer.Serve(f.inner)) })
-	clients, err := f.servers.Plain(plain, limited, screen)
-	parts.Go(func() error {
-		if err != nil {
-			return fmt.Errorf("open the gateway: %w", err)
-		}
-		return untilClosed(plain.Serve(clients))
-	})
+	f.serve(parts, plain, limited, screen)
 	if f.dnsUDP != nil {
 		var challenge func() string
 		if n.HTTPS.ACME != nil {
@@ -206,4 +200,14 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		})
 		parts.Go(func() error { return responder.Serve(ctx, f.dnsUDP, f.dnsTCP) })
 	}
+}
+
+func (f *front) serve(parts *errgroup.Group, server *http.Server, listener net.Listener, screen port.Screen) {
+	clients, err := f.servers.Plain(server, listener, screen)
+	parts.Go(func() error {
+		if err != nil {
+			return fmt.Errorf("open the gateway: %w", err)
+		}
+		return untilClosed(server.Serve(clients))
+	})
 }

@@ -2,6 +2,7 @@ package port
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -11,9 +12,9 @@ import (
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
-// Plain prepares a server for a port without TLS. The server must serve the listener that is returned, which
-// takes over one from [LimitClients]. Beneath the server it answers the simplest requests with the server's
-// handler, explains the server's own refusals, and lets screen refuse requests, unless that is nil.
+// Plain prepares a server for a port's HTTP/1 connections. The server must serve the listener that is returned, which
+// takes over one from [LimitClients] or [Divert]. Beneath the server it answers the simplest requests with the server's
+// handler, explains the server's own refusals, and lets screen refuse requests. That may be nil, and must be for TLS.
 func (s *Servers) Plain(server *http.Server, listener net.Listener, screen Screen) (net.Listener, error) {
 	hangUps, err := socket.WatchHangUps()
 	if err != nil {
@@ -26,21 +27,27 @@ func (s *Servers) Plain(server *http.Server, listener net.Listener, screen Scree
 	connContext, connState := server.ConnContext, server.ConnState
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		ctx = connContext(ctx, conn)
+		c := plainOf(conn)
+		if c == nil {
+			return ctx
+		}
 		open, hungUp := context.WithCancel(ctx)
 		unwrap(conn).OnHangUp(hangUps, hungUp)
-		conn.(*plainConn).open = open
-		return context.WithValue(ctx, connKey{}, conn)
+		c.open = open
+		return context.WithValue(ctx, connKey{}, c)
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Context().Value(connKey{}).(*plainConn).handled.Store(true)
+		if c, ok := r.Context().Value(connKey{}).(*plainConn); ok {
+			c.handled.Store(true)
+		}
 		port.handler.ServeHTTP(w, r)
 	})
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		connState(conn, state)
-		if state == http.StateIdle {
-			conn.(*plainConn).handled.Store(false)
-			conn.(*plainConn).begun.Store(false)
-			conn.(*plainConn).deadlines.Store(0)
+		if c := plainOf(conn); c != nil && state == http.StateIdle {
+			c.handled.Store(false)
+			c.begun.Store(false)
+			c.deadlines.Store(0)
 		}
 	}
 	return port, nil
@@ -64,7 +71,32 @@ func (p *plainPort) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &plainConn{Conn: conn, port: p}, nil
+	secure, isSecure := conn.(*tls.Conn)
+	if !isSecure {
+		return &plainConn{Conn: conn, port: p}, nil
+	}
+	state := secure.ConnectionState()
+	isHTTP1 := state.NegotiatedProtocol == "" || state.NegotiatedProtocol == "http/1.1"
+	if !isHTTP1 || !state.HandshakeComplete {
+		return conn, nil
+	}
+	_ = conn.SetDeadline(time.Time{}) // the handshake's; this fails only if the next read will
+	return secureConn{&plainConn{Conn: conn, port: p, tlsState: &state}}, nil
+}
+
+// secureConn is a plainConn above TLS.
+type secureConn struct{ *plainConn }
+
+// ConnectionState is where the server finds [http.Request.TLS].
+func (c secureConn) ConnectionState() tls.ConnectionState { return *c.tlsState }
+
+// plainOf returns nil for a connection that is left to the server.
+func plainOf(conn net.Conn) *plainConn {
+	if secure, ok := conn.(secureConn); ok {
+		return secure.plainConn
+	}
+	plain, _ := conn.(*plainConn)
+	return plain
 }
 
 func (p *plainPort) Close() error {
@@ -76,6 +108,8 @@ type plainConn struct {
 	net.Conn
 	port    *plainPort
 	address string
+	// tlsState is nil without TLS.
+	tlsState *tls.ConnectionState
 	// open ends when the client hangs up.
 	open context.Context
 	// begun is set once the server has read for its current request, and handled once a handler has it.
@@ -103,4 +137,4 @@ func (c *plainConn) NetConn() net.Conn { return c.Conn }
 
 // CloseWrite lets net/http half-close, so that a client that is still sending
 // gets to read why it was refused.
-func (c *plainConn) CloseWrite() error { return unwrap(c).CloseWrite() }
+func (c *plainConn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }

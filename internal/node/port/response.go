@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/httphead"
 )
 
 // maxHeldBytes is how much of a body is held back, in case that is all and its length can be stated.
@@ -34,19 +36,15 @@ type response struct {
 	headEnded bool
 }
 
-func newResponse(conn net.Conn) *response {
-	return &response{conn: hastyWriter{conn: unwrap(conn)}, header: make(http.Header, 14)}
+func newResponse(c *plainConn) *response {
+	return &response{conn: hastyWriter{conn: c.Conn}, header: make(http.Header, 14)}
 }
 
 func (w *response) Header() http.Header { return w.header }
 
 func (w *response) SetReadDeadline(time.Time) error { return nil } // The request is in memory.
 
-// SetWriteDeadline holds for later writes. It cannot interrupt one.
-func (w *response) SetWriteDeadline(deadline time.Time) error {
-	w.conn.deadline = deadline
-	return nil
-}
+func (w *response) SetWriteDeadline(deadline time.Time) error { return w.conn.setDeadline(deadline) }
 
 func (w *response) WriteHeader(status int) {
 	if w.out != nil {
@@ -76,8 +74,7 @@ func (w *response) WriteHeader(status int) {
 	w.out.Reset(&w.conn)
 	line := strconv.AppendInt(append(w.out.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
 	line = append(append(line, ' '), cmp.Or(http.StatusText(status), "Status")...)
-	_, _ = w.out.Write(append(line, "\r\n"...))
-	_ = h.Write(w.out)
+	_, _ = w.out.Write(httphead.Append(append(line, "\r\n"...), h, nil))
 }
 
 // endHead is given the body's first bytes.
@@ -155,24 +152,60 @@ func (w *response) finish() (reusable bool) {
 	w.out.Reset(nil)
 	responseWriters.Put(w.out)
 	// A handler that writes after it has returned must not reach another client's buffer, or a later answer.
-	w.out, w.conn = nil, hastyWriter{}
+	w.out = nil
+	w.conn.end()
 	return isWhole && !w.closes
 }
 
 // hastyWriter sets its deadline only while a write waits, since setting one may wake a thread.
 type hastyWriter struct {
-	conn     *countedConn
+	mu       sync.Mutex
+	conn     net.Conn // nil once the response has ended
 	deadline time.Time
+	waits    bool
 }
 
-func (w *hastyWriter) Write(p []byte) (int, error) {
-	sent := w.conn.TryWrite(p)
-	w.conn.place.Moved(sent)
+func (w *hastyWriter) Write(p []byte) (sent int, err error) {
+	if w.conn == nil {
+		return 0, net.ErrClosed
+	}
+	if bare, ok := w.conn.(*countedConn); ok {
+		sent = bare.TryWrite(p)
+		bare.place.Moved(sent)
+	}
 	if sent == len(p) {
 		return sent, nil
 	}
-	_ = w.conn.SetWriteDeadline(w.deadline) // These fail only if the write does.
-	defer func() { _ = w.conn.SetWriteDeadline(time.Time{}) }()
+	w.setWaiting(true)
+	defer w.setWaiting(false)
 	n, err := w.conn.Write(p[sent:])
 	return sent + n, err
+}
+
+func (w *hastyWriter) setWaiting(waits bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var deadline time.Time
+	w.waits = waits
+	if waits {
+		deadline = w.deadline
+	}
+	_ = w.conn.SetWriteDeadline(deadline) // This fails only if the write does.
+}
+
+// setDeadline may be called beside a write.
+func (w *hastyWriter) setDeadline(deadline time.Time) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.deadline = deadline
+	if !w.waits {
+		return nil
+	}
+	return w.conn.SetWriteDeadline(deadline)
+}
+
+func (w *hastyWriter) end() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.conn = nil
 }

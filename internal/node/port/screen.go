@@ -1,11 +1,7 @@
 package port
 
 import (
-	"bufio"
-	"bytes"
-	"io"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 )
@@ -82,28 +78,4 @@ func (r *refusals) send() {
 		}
 	}
 	close(sent)
-}
-
-var requestReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
-
-// wholeRequest returns a copy of the request in text, if text is exactly one that a [Screen] may refuse.
-func wholeRequest(text []byte) *http.Request {
-	source, buffered := bytes.NewReader(text), requestReaders.Get().(*bufio.Reader)
-	defer requestReaders.Put(buffered)
-	buffered.Reset(source)
-	r, err := http.ReadRequest(buffered)
-	if err != nil || r.Proto != "HTTP/1.1" || r.Close || r.Method == http.MethodHead || r.Method == http.MethodConnect ||
-		r.ContentLength != int64(buffered.Buffered()+source.Len()) {
-		return nil
-	}
-	for name := range r.Header {
-		// The server rejects these, since a proxy may have taken "Content-Length : 5" to announce a body.
-		if strings.Contains(name, " ") {
-			return nil
-		}
-	}
-	if r.ContentLength > 0 {
-		r.Body = io.NopCloser(bytes.NewReader(bytes.Clone(text[len(text)-int(r.ContentLength):])))
-	}
-	return r
 }

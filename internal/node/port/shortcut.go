@@ -1,7 +1,7 @@
 package port
 
 // Most requests are plain HTTP/1.1, and arrive whole in one read. Those are given to the server's handler from inside
-// that read, and net/http's server never sees them. Its parser still reads them. What is saved is the goroutine
+// that read, and net/http's server never sees them. Package httphead reads them. What is saved is the goroutine
 // with which the server watches each request's connection, five changes of deadlines, and a copy of each header.
 //
 // A request that is not plain goes to the server. The next may skip it again, but only if the server is waiting for a
@@ -18,7 +18,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
+	"github.com/driftwell/driftwell/internal/httphead"
 )
 
 // Read returns the next bytes that are not a request which has been refused or served here.
@@ -34,11 +34,11 @@ func (c *plainConn) Read(p []byte) (int, error) {
 	betweenRequests := !c.begun.Swap(true) && !c.handled.Load() && holdsNothing
 	n, err := c.Conn.Read(p)
 	for err == nil && betweenRequests {
-		r := wholeRequest(p[:n])
-		if r == nil {
+		r := httphead.Request(p[:n])
+		if r == nil || r.Method == http.MethodHead {
 			break
 		}
-		r.RemoteAddr = c.address
+		r.RemoteAddr, r.TLS = c.address, c.tlsState
 		if sent := c.refuse(r); sent != nil {
 			// Reading first spares the goroutine a wake-up, since most clients send nothing until they have the refusal.
 			n, err = c.readAfter(r, p)
@@ -95,11 +95,7 @@ func (c *plainConn) setReadTimeout(timeout time.Duration) {
 
 // maySkipServer reports whether the server would do no more with a whole request than hand it to its handler.
 func (c *plainConn) maySkipServer(r *http.Request) bool {
-	isAddressed := strings.HasPrefix(r.RequestURI, "/") && r.Host != "" && httpguts.ValidHostHeader(r.Host)
-	asksForMore := r.Header["Expect"] != nil || r.Header["Upgrade"] != nil
-	connection := r.Header["Connection"] // The server finds "close" in more spellings than the parser does.
-	keepsAlive := connection == nil || len(connection) == 1 && strings.EqualFold(connection[0], "keep-alive")
-	return isAddressed && keepsAlive && !asksForMore && c.open.Err() == nil
+	return r.Header["Expect"] == nil && r.Header["Upgrade"] == nil && c.open.Err() == nil
 }
 
 // serve runs the handler after [Servers.begin], and reports whether the connection may carry another request.
@@ -108,7 +104,7 @@ func (c *plainConn) serve(r *http.Request) (reusable bool) {
 	defer func() { c.port.logPanic(recover()) }()
 	ctx, cancel := context.WithCancel(c.open)
 	defer cancel()
-	w := newResponse(c.Conn)
+	w := newResponse(c)
 	c.port.handler.ServeHTTP(w, r.WithContext(ctx))
 	reusable = w.finish()
 	unwrap(c).setHeadBytes(0)

@@ -3,6 +3,7 @@ package port
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log"
@@ -160,6 +161,35 @@ func TestOnlyPlainRequestsSkipTheServer(t *testing.T) {
 	// The server keeps a request whose first byte comes while it still watches the connection for the last.
 	for skipped := ""; skipped != "true"; _, skipped = read(t, answers) {
 		testkit.Must(io.WriteString(conn, plainGet))
+	}
+}
+
+func TestUnderTLSTooOnlyPlainRequestsSkipTheServer(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, skipped := w.(*response)
+		_, _ = fmt.Fprint(w, r.Proto, " ", skipped, " ", r.TLS.HandshakeComplete, strings.Repeat(" ", 1<<20))
+	}))
+	model := httptest.NewTLSServer(nil)
+	model.Close()
+	config := &tls.Config{Certificates: model.TLS.Certificates, NextProtos: []string{"h2", "http/1.1"}}
+	diverter := Divert(LimitClients(server.Config, server.Listener, ample), config, Diversion{
+		Wants: func(string) bool { return false }, HandshakeTimeout: time.Minute,
+	})
+	server.Listener = testkit.Must(new(Servers).Plain(server.Config, diverter, nil))
+	server.Start()
+	defer server.Close()
+	for want, body := range map[string]io.Reader{
+		"HTTP/1.1 true true": nil, "HTTP/1.1 false true": io.MultiReader(strings.NewReader("chunked")), "HTTP/2.0 false true": nil,
+	} {
+		transport := model.Client().Transport.(*http.Transport).Clone()
+		transport.ForceAttemptHTTP2, transport.TLSNextProto = strings.HasPrefix(want, "HTTP/2"), nil
+		request := testkit.Must(http.NewRequest(http.MethodPost, "https://"+server.Listener.Addr().String(), body))
+		answer := testkit.Must(transport.RoundTrip(request))
+		if got := strings.TrimSpace(string(testkit.Must(io.ReadAll(answer.Body)))); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+		check(t, answer.Body.Close())
+		transport.CloseIdleConnections()
 	}
 }
 

@@ -11,10 +11,26 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/driftwell/driftwell/internal/httphead"
 )
 
 // readResponse is [http.ReadResponse], but it also heeds the fields which that would overlook.
 func (cn *conn) readResponse(method string) (*http.Response, error) {
+	if _, err := cn.r.Peek(1); errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return nil, err
+	}
+	buffered, _ := cn.r.Peek(cn.r.Buffered()) // which cannot fail
+	if resp, headBytes := httphead.Response(buffered); resp != nil && method != http.MethodHead {
+		_, _ = cn.r.Discard(headBytes) // Nor can this.
+		resp.Body = http.NoBody
+		if resp.ContentLength > 0 {
+			resp.Body = &sizedReader{io.LimitedReader{R: cn.r, N: resp.ContentLength}}
+		}
+		return resp, nil
+	}
 	resp, err := cn.readStrictly(method)
 	if err != nil {
 		return nil, err
@@ -89,7 +105,7 @@ func (cn *conn) frame(resp *http.Response, method string) error {
 		resp.Header["Content-Length"] = lengths
 		if hasBody {
 			resp.ContentLength = int64(length)
-			resp.Body = io.NopCloser(&sizedReader{io.LimitedReader{R: cn.r, N: resp.ContentLength}})
+			resp.Body = &sizedReader{io.LimitedReader{R: cn.r, N: resp.ContentLength}}
 		}
 	}
 	return nil
@@ -102,6 +118,10 @@ func (s *sizedReader) Read(p []byte) (int, error) {
 	n, err := s.rest.Read(p)
 	if errors.Is(err, io.EOF) && s.rest.N > 0 {
 		err = io.ErrUnexpectedEOF
+	} else if err == nil && s.rest.N == 0 {
+		err = io.EOF
 	}
 	return n, err
 }
+
+func (*sizedReader) Close() error { return nil }

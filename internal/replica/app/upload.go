@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/httphead"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/socket"
 )
@@ -113,18 +114,23 @@ func (cn *conn) hasUndelivered() bool {
 }
 
 func (cn *conn) send(req *exchange.Request) error {
-	_, _ = cn.w.WriteString(req.Method + " " + req.URI + " HTTP/1.1\r\nHost: " + req.Host + "\r\n")
+	head := cn.w.AvailableBuffer()
+	for _, part := range [...]string{req.Method, " ", req.URI, " HTTP/1.1\r\nHost: ", req.Host, "\r\n"} {
+		head = append(head, part...)
+	}
 	needsLength := req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch
 	if n := req.Body.Len(); n > 0 || needsLength {
-		_, _ = cn.w.WriteString("Content-Length: " + strconv.FormatInt(n, 10) + "\r\n")
+		head = append(strconv.AppendInt(append(head, "Content-Length: "...), n, 10), "\r\n"...)
 	}
 	if req.Upgrades() {
-		_, _ = cn.w.WriteString("Connection: Upgrade\r\nUpgrade: websocket\r\n")
+		head = append(head, "Connection: Upgrade\r\nUpgrade: websocket\r\n"...)
 	} else {
-		_, _ = cn.w.WriteString(cn.closeField)
+		head = append(head, cn.closeField...)
 	}
-	_ = req.Header.WriteSubset(cn.w, framingHeaders)
-	_, _ = cn.w.WriteString("\r\n")
+	_, _ = cn.w.Write(append(httphead.Append(head, req.Header, isFraming), "\r\n"...))
+	if req.Body.Len() == 0 {
+		return cn.w.Flush()
+	}
 	var buffer []byte // A body in memory needs none.
 	if req.Body.Len() > maxInlineBytes {
 		buffer = make([]byte, min(req.Body.Len(), sendBytes))
@@ -136,5 +142,7 @@ func (cn *conn) send(req *exchange.Request) error {
 	return cn.w.Flush() // reports the errors above too
 }
 
-// framingHeaders are the client's to set, for a body that is already whole.
-var framingHeaders = map[string]bool{"Host": true, "Content-Length": true, "Transfer-Encoding": true, "Expect": true}
+// isFraming reports whether a field is the client's to set, for a body that is already whole.
+func isFraming(name string) bool {
+	return name == "Host" || name == "Content-Length" || name == "Transfer-Encoding" || name == "Expect"
+}
