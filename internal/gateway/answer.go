@@ -14,7 +14,7 @@ import (
 )
 
 // downloadChunkBytes is how much is written to a client under one deadline. See [pace].
-const downloadChunkBytes = 32 << 10
+const downloadChunkBytes, pacedChunkBytes = 32 << 10, 128 << 10
 
 // setHead prepares the head of the app's answer, with Driftwell's fields added.
 func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
@@ -91,14 +91,18 @@ func (v *clientRequest) relay(a *exchange.Answer) {
 
 func (v *clientRequest) sendBody(body *exchange.Body) error {
 	if body.Len() <= exchange.TinyBytes { // The server's buffer takes it.
-		_, err := io.Copy(download{v.w}, body.NewReader())
+		_, err := io.Copy(download{v.w, downloadChunkBytes}, body.NewReader())
 		return err
 	}
 	control := http.NewResponseController(v.w)
 	client := pace{link: connectionOf(v.r).link, setDeadline: control.SetWriteDeadline}
 	client.begin()
 	defer client.end()
-	if _, err := io.Copy(download{v.w}, body.NewReader()); err != nil {
+	to := download{v.w, downloadChunkBytes}
+	if client.link != nil && v.r.ProtoMajor == 1 { // The pace sees all of this client's progress.
+		to.chunkBytes = pacedChunkBytes
+	}
+	if _, err := io.Copy(to, body.NewReader()); err != nil {
 		return err
 	}
 	_ = control.Flush() // If that fails, so does the server's own.
@@ -162,10 +166,13 @@ func appendMillis(text []byte, d time.Duration) []byte {
 }
 
 // download writes to a client for as long as it makes progress.
-type download struct{ w http.ResponseWriter }
+type download struct {
+	w          http.ResponseWriter
+	chunkBytes int
+}
 
 func (d download) Write(p []byte) (written int, err error) {
-	for chunk := range slices.Chunk(p, downloadChunkBytes) {
+	for chunk := range slices.Chunk(p, d.chunkBytes) {
 		_ = http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(clientStallTimeout))
 		n, err := d.w.Write(chunk)
 		if written += n; err != nil {

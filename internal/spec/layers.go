@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -15,8 +14,15 @@ import (
 // wholeRoot, as a container's `scratch`, leaves it without a layer.
 const wholeRoot = "/"
 
-// neverCache matches the scratch directories that a live reader may have.
-var neverCache = regexp.MustCompile(`(?i)/(logs?|run|pids)(/|$)`)
+// mayCache reports false for the scratch directories that a live reader may have. Every read asks, several times.
+func mayCache(dir string) bool {
+	for name := range strings.SplitSeq(strings.ToLower(dir), "/") {
+		if name == "log" || name == "logs" || name == "run" || name == "pids" {
+			return false
+		}
+	}
+	return true
+}
 
 // WithLayers returns the spec as a fully upgraded cluster deploys it.
 func (s Spec) WithLayers() Spec {
@@ -53,10 +59,8 @@ func IsWithin(name, dir string) bool {
 
 // mayCacheInScratch reports whether any scratch directory could hold what an app has derived from its data.
 func (s Spec) mayCacheInScratch() bool {
-	mayCache := func(dir string) bool { return !neverCache.MatchString(dir) }
-	return len(s.Scratch) > 0 || slices.ContainsFunc(s.Containers(), func(c Sidecar) bool {
-		return slices.ContainsFunc(c.RootScratch, mayCache)
-	})
+	inSidecar := func(c Sidecar) bool { return slices.ContainsFunc(c.RootScratch, mayCache) }
+	return len(s.Scratch) > 0 || slices.ContainsFunc(s.RootScratch, mayCache) || slices.ContainsFunc(s.Sidecars, inSidecar)
 }
 
 // readScratch reads one container's. It needs all of the state directories, and the shares, to have been read.

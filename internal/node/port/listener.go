@@ -137,10 +137,16 @@ func (c *countedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *countedConn) Write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
-	c.place.Moved(n)
-	return n, err
+// Write goes piece by piece, so that a slow client's progress counts as it is made.
+func (c *countedConn) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, maxUnsentBytes/2) {
+		n, err := c.Conn.Write(piece)
+		c.place.Moved(n)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // WriteNow sends a [Screen]'s refusal, which ends a request that the server has not seen.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/socket"
@@ -45,8 +46,24 @@ func (c *client) get(sender string, timeout time.Duration) (*conn, error) {
 		cn.lent.Store(&c.lending)
 	}
 	cn.socket, cn.idleSince = raw, time.Now()
-	cn.r, cn.w = bufio.NewReader(&cn.limit), bufio.NewWriter(&cn.timeLimit)
+	cn.r, cn.w = readers.Get().(*bufio.Reader), writers.Get().(*bufio.Writer)
+	cn.r.Reset(&cn.limit) // which drops all that the last connection left in it
+	cn.w.Reset(&cn.timeLimit)
 	return cn, nil
+}
+
+// Without keep_alive most requests have a connection of their own, whose buffers would be half of all that they allocate.
+var (
+	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+	writers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
+)
+
+// retire closes a connection whose exchange is over, so that no stream or upload refers to its buffers.
+func (cn *conn) retire() {
+	_ = cn.Close()
+	readers.Put(cn.r)
+	writers.Put(cn.w)
+	cn.r, cn.w = nil, nil
 }
 
 // isFresh reports whether the app has neither written to an idle connection nor closed it, and is not about to.
@@ -88,7 +105,7 @@ func (c *client) takeIdle(sender string) *conn {
 
 func (c *client) put(cn *conn) {
 	if !c.keepAlive && cn.sender == "" {
-		_ = cn.Close()
+		cn.retire()
 		return
 	}
 	if cn.sender != "" {
