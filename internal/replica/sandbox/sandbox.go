@@ -256,3 +256,9 @@ func (s *Sandbox) CheckImage(ctx context.Context, digest string) (wasDamaged boo
 	}
 	return true
 }
+
+// MachineOptions returns those that the platform adds to every mount's.
+func (s *Sandbox) MachineOptions() capture.Options {
+	linux, _ := s.Platform.(Linux) // Any other adds none.
+	return linux.complete(capture.Options{})
+}

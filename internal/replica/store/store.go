@@ -124,7 +124,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 		readersDir += "-partial"
 	}
 	var s *Store
-	linux, _ := box.Platform.(sandbox.Linux) // Any other has no write log.
+	machine := box.MachineOptions()
 	keeper := standby.NewKeeper(standby.Config{
 		Volume: v, Dir: box.Dir, Memory: cfg.StandbyMemory, Mount: box.Platform.Standby, Logger: box.Logger,
 		IsOver: func(number id.Release) bool { return s.Releases().isOver(number) },
@@ -134,7 +134,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Logger: box.Logger}),
 		Reader: reader.New(reader.Config{
 			Volume: v, Dir: readersDir, Reads: &keeper.Reads, Logger: box.Logger, OnEvent: box.Record,
-			WriteLog: linux.WriteLog, AlwaysLog: linux.AlwaysLog,
+			WriteLog: machine.WriteLog, AlwaysLog: machine.AlwaysLog,
 		}),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
