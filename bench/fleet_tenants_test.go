@@ -96,6 +96,9 @@ func (f *fleet) deployer(app images.App) func(spec rig.Spec, home admin.NodeStat
 			return fleetTenant{}, err
 		}
 		request := admin.Deployment{Spec: string(text), ImageDigest: digest, ImageBytes: int64(packed.Len()), Primary: home.Site, Tenant: id.Tenant(name)}
+		if f.operatorOwnsAll {
+			request.Tenant = ""
+		}
 		deployed, err := f.client.Deploy(ctx, name, request, io.NewSectionReader(bytes.NewReader(packed.Bytes()), 0, request.ImageBytes), nil, func(operator.Progress) {})
 		if err != nil {
 			return fleetTenant{}, fmt.Errorf("deploy %s: %w", name, err)

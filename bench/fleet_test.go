@@ -46,6 +46,8 @@ type fleet struct {
 	nodes  []admin.NodeStatus
 	// tenants are in order of popularity.
 	tenants []fleetTenant
+	// operatorOwnsAll deploys their services with no tenant.
+	operatorOwnsAll bool
 }
 
 // BenchmarkFleet runs a hosting company: see README.md.
