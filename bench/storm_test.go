@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -154,7 +155,7 @@ func describeWaits(s check.Spread) string {
 
 // awaitSleep returns once only the members of so many services are awake, and the others have closed their copies.
 func (s *storm) awaitSleep(inUse int) {
-	const membersEach, closing = 3, 6 * time.Second
+	const membersEach, closing = 4, 6 * time.Second // One may have been added for readers.
 	for deadline := time.Now().Add(rig.Patience); time.Now().Before(deadline); Hold(s.b, time.Second) {
 		all := s.scrape()
 		if total(all, "driftwell_member_role")-total(all, "driftwell_member_asleep") <= float64(membersEach*inUse) {
@@ -168,8 +169,9 @@ func (s *storm) wake(name string, awake, asleep []int, random *rand.Rand) {
 	const singles = 9
 	stop := s.use(awake, random.Uint64())
 	s.awaitSleep(len(awake))
-	before, calmFrom := s.scrape(), time.Now()
+	calmFrom := time.Now()
 	Hold(s.b, calmWindow)
+	before := s.scrape()
 
 	Progressf("%s: now", name)
 	var waking sync.WaitGroup
@@ -196,6 +198,12 @@ func (s *storm) wake(name string, awake, asleep []int, random *rand.Rand) {
 	s.table.Notef(name+": the others until those sleep", "%s", describeWaits(during(samples, ended, slept)))
 	s.table.AtMost(name+": the others' p99 rises", "%.1f times", finiteMillis(beside.P99)/finiteMillis(calm.P99), 2)
 	s.table.AtMost(name+": unanswered", "%.0f", float64(wakes.Unanswered+beside.Unanswered), 0)
+	var pause float64
+	for _, node := range after {
+		pause = max(pause, node[`go_gc_duration_seconds{quantile="1"}`])
+	}
+	s.table.Notef(name+": a collector's longest pause so far", "%.0f ms", 1e3*pause)
+	s.table.Notef(name+": the nodes' own CPU", "%.0f ms a wake", 1e3*rise("process_cpu_seconds_total")/float64(len(asleep)))
 	s.table.AtMost(name+": nodes taken for down", "%.0f", rise("driftwell_peer_downs_total"), 0)
 }
 
@@ -252,22 +260,31 @@ func (s *storm) audit() {
 	s.table.Notef("the audit", "%d acknowledged writes, none lost or doubled", saved.Load())
 }
 
+// countBookings makes one more, whose token has the count show all that came before it.
 func (t fleetTenant) countBookings(b *testing.B) (int64, error) {
-	url := "http://" + t.home.Gateway + "/bookings?limit=5000"
-	req, err := http.NewRequestWithContext(b.Context(), http.MethodGet, url, nil)
-	if err != nil {
-		return 0, err
-	}
-	req.Host = t.name
-	answer, err := tenantClient.Do(req)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = answer.Body.Close() }()
-	if answer.StatusCode != http.StatusOK {
-		return 0, fmt.Errorf("%s answers the audit with %s", t.name, answer.Status)
-	}
+	var session string
 	var page struct{ Bookings []struct{} }
-	err = json.NewDecoder(answer.Body).Decode(&page)
-	return int64(len(page.Bookings)), err
+	for _, request := range [][3]string{
+		{http.MethodPost, "/stalls/1/bookings", `{"customer": "Ada"}`}, {http.MethodGet, "/bookings?limit=5000"},
+	} {
+		url, body := "http://"+t.home.Gateway+request[1], strings.NewReader(request[2])
+		req, err := http.NewRequestWithContext(b.Context(), request[0], url, body)
+		if err != nil {
+			return 0, err
+		}
+		req.Host = t.name
+		if session != "" {
+			req.Header.Set("Driftwell-Session", session)
+		}
+		answer, err := tenantClient.Do(req)
+		if err != nil {
+			return 0, err
+		}
+		session = answer.Header.Get("Driftwell-Session")
+		err = errors.Join(json.NewDecoder(answer.Body).Decode(&page), answer.Body.Close())
+		if err != nil || answer.StatusCode >= http.StatusMultipleChoices {
+			return 0, errors.Join(fmt.Errorf("%s answers the audit with %s", t.name, answer.Status), err)
+		}
+	}
+	return int64(len(page.Bookings)) - 1, nil
 }

@@ -13,12 +13,13 @@ import (
 // who wait, so it is for slow work, of which a service has a piece or two at once.
 type PrioritySemaphore struct {
 	mu      sync.Mutex
-	free    int
+	places  int
+	running int
 	waiting []*waiter
 }
 
 // NewPrioritySemaphore returns one with so many places.
-func NewPrioritySemaphore(places int) *PrioritySemaphore { return &PrioritySemaphore{free: places} }
+func NewPrioritySemaphore(places int) *PrioritySemaphore { return &PrioritySemaphore{places: places} }
 
 type waiter struct {
 	// busyness is asked at each turn, since a request may have come meanwhile.
@@ -28,17 +29,25 @@ type waiter struct {
 
 // Enter returns at the caller's turn, or when ctx ends. Either way leave must be called.
 func (s *PrioritySemaphore) Enter(ctx context.Context, busyness func() int64) (leave func()) {
+	return s.await(ctx, s.join(busyness))
+}
+
+func (s *PrioritySemaphore) join(busyness func() int64) *waiter {
 	w := &waiter{busyness, make(chan struct{})}
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.waiting = append(s.waiting, w)
 	s.admit()
-	s.mu.Unlock()
+	return w
+}
+
+func (s *PrioritySemaphore) await(ctx context.Context, w *waiter) (leave func()) {
 	notify.Await(ctx, w.admitted)
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if notify.Closed(w.admitted) {
-			s.free++
+			s.running--
 			s.admit()
 		} else {
 			s.remove(w)
@@ -46,8 +55,22 @@ func (s *PrioritySemaphore) Enter(ctx context.Context, busyness func() int64) (l
 	}
 }
 
+func (s *PrioritySemaphore) count() (running, waiting int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.running, len(s.waiting)
+}
+
+// resize takes no place from anybody who has one.
+func (s *PrioritySemaphore) resize(places int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.places = places
+	s.admit()
+}
+
 func (s *PrioritySemaphore) admit() {
-	for ; s.free > 0 && len(s.waiting) > 0; s.free-- {
+	for ; s.running < s.places && len(s.waiting) > 0; s.running++ {
 		first := slices.MaxFunc(s.waiting, func(a, b *waiter) int { return cmp.Compare(a.busyness(), b.busyness()) })
 		s.remove(first)
 		close(first.admitted)

@@ -28,8 +28,8 @@ func TestAPrioritySemaphoreLetsTheBusiestThroughFirst(t *testing.T) {
 		busyness[2] = 4 // a request has come for it meanwhile
 		leave()
 		synctest.Wait()
-		if !slices.Equal(order, []int{1, 2, 3, 0}) || gate.free != 1 {
-			t.Errorf("they went through as %v, and left %d places free", order, gate.free)
+		if !slices.Equal(order, []int{1, 2, 3, 0}) || gate.places-gate.running != 1 {
+			t.Errorf("they went through as %v, and left %d places free", order, gate.places-gate.running)
 		}
 	})
 }

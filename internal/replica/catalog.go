@@ -70,7 +70,7 @@ func (h *Host) followRecord(record catalog.Service) {
 			go func() { _ = h.saveRecord(record.ID) }()
 		}
 	} else if record.State == catalog.Ready && slices.Contains(record.Members, h.Self) || disk.HasDir(h.Disk, h.Files(record.ID).Dir) {
-		h.join(record.ID, id.IsInstance(record.ID.Name))
+		h.join(record.ID, id.IsInstance(record.ID.Name) || !h.hasMembers.Load())
 	}
 }
 

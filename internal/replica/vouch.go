@@ -12,6 +12,9 @@ func (h *Host) vouch(off []id.Node) (waiting []string) {
 		return []string{"the node has yet to start its members"}
 	}
 	for _, m := range h.allMembers() {
+		if !id.IsInstance(m.ID.Name) {
+			m.Want()
+		}
 		if err := m.Vouch(off); err != nil {
 			waiting = append(waiting, fmt.Sprintf("%s: %v", m.ID.Name, err))
 		}

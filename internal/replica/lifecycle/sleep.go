@@ -14,6 +14,8 @@ const (
 	suspendAfterTicks = 4
 	// busynessMemoryTicks is roughly how long a use counts towards [Member.Busyness].
 	busynessMemoryTicks = 8
+	// wakingTicks is for how long a member counts as having just woken.
+	wakingTicks = 3
 	// briefSleepAfter takes the place of a longer `sleep` for a member that only a job or a sweep has woken.
 	briefSleepAfter = 10 * time.Second
 )
@@ -44,6 +46,7 @@ type activity struct {
 	// uses counts since the last tick, and earlierUses before it, fading.
 	uses, earlierUses int64
 	usedAt            time.Duration
+	awakeTicks        int
 
 	holds, urgentHolds int
 	idleTicks          int
@@ -51,6 +54,9 @@ type activity struct {
 
 // Awake reports whether the service is in use.
 func (m *Member) Awake() bool { return m.awake }
+
+// HasJustWoken reports whether the member was asleep a moment ago.
+func (m *Member) HasJustWoken() bool { return m.awakeTicks < wakingTicks }
 
 // Use counts signs that the service is in use, and wakes the member.
 func (m *Member) Use(count int64) { m.awake, m.uses, m.idleTicks = true, m.uses+count, 0 }
@@ -112,6 +118,10 @@ func (m *Member) Tick(now, sleepAfter time.Duration, unavailable bool) {
 		m.earlierUses, m.uses = m.earlierUses*(busynessMemoryTicks-1)/busynessMemoryTicks+m.uses, 0
 		m.awake = sleepAfter == 0 || m.working || !m.SleepIsDue(now, sleepAfter)
 		m.brief = m.brief && m.awake
+	}
+	m.awakeTicks++
+	if !m.awake {
+		m.awakeTicks = 0
 	}
 	if !m.awake && m.copy == open {
 		m.idleTicks++

@@ -2,8 +2,8 @@ package member
 
 // After all nodes have restarted, each group must compare logs, inquire and elect, with a time limit on every step.
 // If thousands did so at once, most would miss those limits and begin again, or replace voters that were only slow.
-// So the members of instances rejoin in turn, and one that anybody asks for goes at once. A member's hello asks for the
-// others of its group, so they rejoin together.
+// And the few services that have clients would wait among them. So members rejoin in turn, and one that anybody asks
+// for goes at once. A member's hello asks for the others of its group, so they rejoin together.
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 )
@@ -19,33 +20,52 @@ import (
 const (
 	// MostRejoining is how many turns a node has for each service's instances.
 	MostRejoining = 16
+	// LeastRejoining is how many it has for services however busy it is.
+	LeastRejoining = 4
 	// rejoinPatience ends the turn of a member whose group may never go on.
 	rejoinPatience = 5 * time.Second
 )
 
-// rejoinTurns has a semaphore for each service. Its zero value is ready.
-type rejoinTurns struct{ byService sync.Map }
+// rejoinTurns has a semaphore for each service's instances, and one pacer for all services.
+type rejoinTurns struct {
+	instances sync.Map
+	services  *fair.Pacer
+}
 
-func (t *rejoinTurns) of(instance string) chan struct{} {
-	turns, _ := t.byService.LoadOrStore(id.ParentOf(instance), make(chan struct{}, MostRejoining))
-	return turns.(chan struct{})
+// enter returns at the member's turn, or when ctx ends. Either way leave must be called.
+func (t *rejoinTurns) enter(ctx context.Context, name string) (leave func()) {
+	if !id.IsInstance(name) {
+		return t.services.Enter(ctx, func() int64 { return 0 })
+	}
+	stored, _ := t.instances.LoadOrStore(id.ParentOf(name), make(chan struct{}, MostRejoining))
+	turns := stored.(chan struct{})
+	select {
+	case turns <- struct{}{}:
+		return func() { <-turns }
+	case <-ctx.Done():
+		return func() {}
+	}
 }
 
 // rejoinWait is one member's wait for its turn.
 type rejoinWait struct {
-	over chan struct{}
-	end  func()
+	ctx context.Context
+	end context.CancelFunc
 }
 
 // RejoinInTurn has the member's first run wait for its turn, or for [Member.Want]. It must precede [Member.Start].
+// A service does not wait if it has work with no request: if it never sleeps, or has scheduled jobs.
 func (m *Member) RejoinInTurn() {
-	over := make(chan struct{})
-	m.rejoinWait = &rejoinWait{over, sync.OnceFunc(func() { close(over) })}
+	if !id.IsInstance(m.ID.Name) && (m.life.Awake() || len(m.Spec().Schedule) > 0) {
+		return
+	}
+	ctx, end := context.WithCancel(m.ctx)
+	m.rejoinWait = &rejoinWait{ctx, end}
 }
 
 // Want reports that a request, a command or another member is waiting for this one. It never blocks.
 func (m *Member) Want() {
-	if m.rejoinWait != nil {
+	if m.rejoinWait != nil && m.rejoinWait.ctx.Err() == nil { // Every request comes this way.
 		m.rejoinWait.end()
 	}
 }
@@ -55,15 +75,13 @@ func (m *Member) awaitRejoinTurn() error {
 	if m.rejoinWait == nil {
 		return nil
 	}
-	turns := m.node.rejoinTurns.of(m.ID.Name)
-	select {
-	case turns <- struct{}{}:
-		m.rejoinWait.end()
-		go func() { m.keepRejoinTurn(); <-turns }()
-	case <-m.rejoinWait.over:
-	case <-m.ctx.Done():
+	leave := m.node.rejoinTurns.enter(m.rejoinWait.ctx, m.ID.Name)
+	if m.rejoinWait.ctx.Err() != nil {
+		leave()
 		return m.ctx.Err()
 	}
+	m.rejoinWait.end()
+	go func() { m.keepRejoinTurn(); leave() }()
 	return nil
 }
 

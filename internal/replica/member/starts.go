@@ -3,6 +3,8 @@ package member
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
@@ -24,4 +26,55 @@ func (s *instanceStarts) enter(ctx context.Context, name string, busyness func()
 	places := min(max(2, threads.Most()), mostInstanceStarts)
 	turns, _ := s.byService.LoadOrStore(id.ParentOf(name), fair.NewPrioritySemaphore(places))
 	return turns.(*fair.PrioritySemaphore).Enter(ctx, busyness)
+}
+
+const (
+	// wakesShare is the part of a node's processors, one in so many, that wakes get however busy it is.
+	wakesShare = 4
+	// A wake keeps its turn until its app is healthy, but for no more than wakePatience for each that is starting in
+	// such a place, up to longestWakeTurn. So slow apps pile up ever more slowly, and one that hangs stops nobody.
+	wakePatience, longestWakeTurn = time.Second, 4 * time.Second
+)
+
+// wakeTurns has a crowd of sleeping services start no faster than the node can finish. See journal/storms.md.
+type wakeTurns struct {
+	pacer    *fair.Pacer
+	least    int64
+	starting atomic.Int64
+}
+
+func newWakeTurns(cpus int, meter fair.IdleMeter) *wakeTurns {
+	least := max(1, cpus/wakesShare)
+	return &wakeTurns{pacer: fair.NewPacer(least, meter), least: int64(least)}
+}
+
+// enter waits for a turn. The caller must call started once the app is healthy or has failed.
+func (w *wakeTurns) enter(ctx context.Context, busyness func() int64) (started func()) {
+	leave := sync.OnceFunc(w.pacer.Enter(ctx, busyness))
+	inEachPlace := (w.starting.Add(1) + w.least - 1) / w.least
+	lapse := time.AfterFunc(min(time.Duration(inEachPlace)*wakePatience, longestWakeTurn), leave)
+	return func() {
+		lapse.Stop()
+		w.starting.Add(-1)
+		leave()
+	}
+}
+
+// takeWakeTurn does not hold up a service that was in use already, as after a failover or in a move.
+func (m *Member) takeWakeTurn(ctx context.Context) (started func()) {
+	var isWake bool
+	m.step(func() { isWake = m.life.HasJustWoken() })
+	if !isWake {
+		return func() {}
+	}
+	return m.node.wakes.enter(ctx, m.busyness.Load)
+}
+
+// measureIdle is the machine's own [fair.IdleMeter]. Without the kernel's counters, all processors count as idle.
+func measureIdle() func() fair.Idleness {
+	before, all := threads.ReadProcessors(), float64(threads.Most())
+	return func() fair.Idleness {
+		busy, _ := threads.ReadProcessors().SharesSince(before)
+		return fair.Idleness{Idle: (1 - busy) * all, All: all}
+	}
 }
