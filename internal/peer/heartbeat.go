@@ -41,6 +41,7 @@ var errSilent = errors.New("heartbeats went unanswered")
 
 // heartbeats is the state of one session's heartbeats.
 type heartbeats struct {
+	standing
 	session *session
 	conn    net.Conn
 	start   time.Time
@@ -67,7 +68,7 @@ func (s *session) exchangeHeartbeats(h handshake, end context.CancelCauseFunc) {
 	// apart at any distance.
 	p.beatsLeft.Store(beatsUntilDown + int64(2*h.took/interval))
 
-	s.heartbeats = p
+	p.prepareCalls()
 	s.remote.mesh.Monitor(s.remote.node) // to learn its distance
 
 	var wg sync.WaitGroup
@@ -103,6 +104,8 @@ func (p *heartbeats) beatQuickly(interval time.Duration) error {
 		case <-ticker.C:
 		}
 		switch left := p.spendBeat(interval); {
+		case left < 0 && p.linger(left):
+			continue // Pings enough are on their way.
 		case left < 0:
 			return errSilent
 		case left <= beatsUntilDown/2:
@@ -171,6 +174,7 @@ func (p *heartbeats) hasAnswered(sent time.Duration) bool {
 
 func (p *heartbeats) hear() error {
 	var samples [rttSamples]time.Duration
+	var boot uint64
 	pong := make([]byte, pongBytes)
 	for n := -1; ; n++ {
 		if got, err := io.ReadFull(p.conn, pong); string(pong[:got]) == withdrawnNotice {
@@ -200,10 +204,11 @@ func (p *heartbeats) hear() error {
 		p.session.remote.distance.note(time.Now(), time.Duration(p.session.remote.rtt.Load()))
 		p.session.remote.latest.Store(int64(min(samples[n%rttSamples], samples[max(n-1, 0)%rttSamples])))
 		if n == 0 {
-			p.session.remote.goUp(p.session, binary.BigEndian.Uint64(pong[pingBytes:]))
+			boot = binary.BigEndian.Uint64(pong[pingBytes:])
 		} else {
 			p.session.remote.notePong(binary.BigEndian.Uint64(pong[pingBytes:]))
 		}
+		p.rise(boot)
 	}
 }
 
@@ -236,6 +241,7 @@ func (p *heartbeats) noteSilence(of string, last *atomic.Int64, expected time.Du
 func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
 	pong := binary.BigEndian.AppendUint64(make([]byte, pingBytes), m.boot)
 	err := conn.SetDeadline(time.Time{}) // the handshake's
+	m.endLingering(from)
 	for pongs, toldBoot := &m.server.sender(from).pongs, false; err == nil; {
 		if _, err = io.ReadFull(conn, pong[:pingBytes]); err != nil {
 			return

@@ -31,11 +31,12 @@ type remote struct {
 	outbox *outbox
 	stop   context.CancelFunc
 
-	session atomic.Pointer[session] // nil while the peer is down
-	problem atomic.Pointer[string]  // why the last session or attempt ended
-	rtt     atomic.Int64
-	latest  atomic.Int64
-	boot    atomic.Uint64
+	session   atomic.Pointer[session] // nil while the peer is down
+	lingering atomic.Pointer[session] // see silence.go
+	problem   atomic.Pointer[string]  // why the last session or attempt ended
+	rtt       atomic.Int64
+	latest    atomic.Int64
+	boot      atomic.Uint64
 
 	distance distance
 	downs    atomic.Uint64
@@ -91,12 +92,17 @@ func (r *remote) run(ctx context.Context) {
 		if greetingTimeout = handshakeTimeout; errors.Is(err, errNoGreeting) {
 			greetingTimeout = busyTimeout
 		}
-		wasAlive := r.session.Swap(nil) != nil
+		wasAlive, lingered := r.session.Swap(nil) != nil, r.lingering.Swap(nil) != nil
 		if ctx.Err() == nil {
 			r.report(err, wasAlive)
 		}
+		// A peer that fell silent will not close its own connections, and handlers
+		// would hang on them. After any other end it may already have made new ones.
+		if (wasAlive || lingered) && errors.Is(err, errSilent) {
+			r.mesh.server.inbound.closeFrom(r.node)
+		}
 		if wasAlive {
-			r.goDown(err)
+			r.goDown()
 		}
 		r.outbox.expire(keepUnsent)
 		if !notify.Await(ctx, pause.C) {
@@ -122,7 +128,6 @@ func (r *remote) runSession(ctx context.Context, greetingTimeout time.Duration) 
 	}
 	s := &session{ctx: ctx, end: end, remote: r, answered: make(chan struct{})}
 	r.pongsUntilSteady.Store(pongsAfterStart)
-	s.callLane(0) // so that the first call does not wait for handshakes
 
 	var wg sync.WaitGroup
 	// Losing messages takes the peer down, which tells their senders to repeat.
@@ -146,14 +151,9 @@ func (r *remote) goUp(s *session, boot uint64) {
 	r.mesh.announce(r.node)
 }
 
-func (r *remote) goDown(cause error) {
+func (r *remote) goDown() {
 	r.downs.Add(1)
 	r.outbox.expire(0)
-	// A peer that fell silent will not close its own connections, and handlers
-	// would hang on them. After any other end it may already have made new ones.
-	if errors.Is(cause, errSilent) {
-		r.mesh.server.inbound.closeFrom(r.node)
-	}
 	r.mesh.announce(r.node)
 }
 

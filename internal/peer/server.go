@@ -71,6 +71,7 @@ func newServer(
 			messagesProtocol:  s.answerMessages,
 			trunkProtocol:     s.answerTrunk,
 		},
+		lasting: map[net.Conn]bool{},
 		conns:   map[net.Conn]id.Node{},
 		refuses: creds.Refuses,
 		gate:    gate,
@@ -155,9 +156,11 @@ type inbound struct {
 	strangers fair.Crowd
 	sender    func(id.Node) *sender
 
-	mu     sync.Mutex
-	conns  map[net.Conn]id.Node // the name is empty during the handshake
-	closed bool
+	mu    sync.Mutex
+	conns map[net.Conn]id.Node // the name is empty during the handshake
+	// lasting has those for heartbeats and messages.
+	lasting map[net.Conn]bool
+	closed  bool
 	// only, if set, is the one node whose connections are accepted.
 	only id.Node
 }
@@ -182,6 +185,7 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		tellOfWithdrawal(conn)
 		_ = raw.Close()
 	}
+	in.noteProtocol(raw, info.State.NegotiatedProtocol)
 	in.track(raw, nodeOf(auth))
 	controlCongestion(raw, info.State.NegotiatedProtocol, &in.sender(nodeOf(auth)).replies)
 	if answer := in.bare[info.State.NegotiatedProtocol]; answer != nil {
@@ -207,6 +211,27 @@ func (in *inbound) forget(conn net.Conn) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	delete(in.conns, conn)
+	delete(in.lasting, conn)
+}
+
+func (in *inbound) noteProtocol(conn net.Conn, protocol string) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if protocol == heartbeatProtocol || protocol == messagesProtocol {
+		in.lasting[conn] = true
+	}
+}
+
+// closeCallsFrom spares a node's connections for heartbeats and messages.
+func (in *inbound) closeCallsFrom(node id.Node) {
+	for _, conn := range in.from(node) {
+		in.mu.Lock()
+		lasts := in.lasting[conn]
+		in.mu.Unlock()
+		if !lasts {
+			_ = conn.Close()
+		}
+	}
 }
 
 // from returns the connections that a node has made.

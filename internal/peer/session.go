@@ -12,7 +12,8 @@ import (
 const bulkLanes = 8
 
 // session is the connections to one process of one peer, from the time that it
-// is reached until it is down. They all end with ctx.
+// is reached until it is down. They all end with ctx. The one for heartbeats and messages may
+// outlast several for calls and streams: see silence.go.
 type session struct {
 	ctx        context.Context
 	end        context.CancelCauseFunc // nil for a node's session with itself
