@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -46,8 +47,9 @@ type storm struct {
 
 // sample is one request to a service that is in use.
 type sample struct {
-	due  time.Time
-	wait time.Duration
+	service int
+	due     time.Time
+	wait    time.Duration
 }
 
 // BenchmarkStorm wakes half of a fleet's services at once, and restarts all of its nodes at once: see README.md.
@@ -126,7 +128,7 @@ func (s *storm) use(services []int, seed uint64) (stop func() []sample) {
 				wait := s.ask(service, write)
 				mu.Lock()
 				defer mu.Unlock()
-				samples = append(samples, sample{began, wait})
+				samples = append(samples, sample{service, began, wait})
 			})
 		}
 	})
@@ -234,7 +236,18 @@ func (s *storm) restartAll(name string, awake []int, random *rand.Rand) {
 	first := during(samples, began, began.Add(firstWindow))
 	s.table.Notef(name+": the nodes are up", "after %.1f s", healthy.Seconds())
 	s.table.Notef(name+": the first 5 s", "%s", describeWaits(first))
-	s.table.AtMost(name+": their median", "%.0f ms", finiteMillis(first.P50), 3000)
+	answered := map[int]time.Duration{}
+	for _, service := range awake {
+		answered[service] = check.Forever
+	}
+	for _, each := range samples {
+		if each.wait != check.Forever {
+			answered[each.service] = min(answered[each.service], each.due.Sub(began)+each.wait)
+		}
+	}
+	firsts := check.NewSpread(slices.Collect(maps.Values(answered)))
+	s.table.Notef(name+": each service's first answer", "%s", describeWaits(firsts))
+	s.table.AtMost(name+": their median, from the nodes' start", "%.0f ms", finiteMillis(firsts.P50), 3000)
 	s.table.AtMost(name+": unanswered", "%.0f", float64(first.Unanswered), 0)
 	s.awaitRedundant(s.tenants)
 	s.table.Notef(name+": all are redundant", "after %.0f s", time.Since(began).Seconds())

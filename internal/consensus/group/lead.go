@@ -15,6 +15,9 @@ import (
 // it is given a message of its own. A copy that is being read is told at once.
 const witnessNoticeDelay = 50 * time.Millisecond
 
+// quorumPatience is how long a leader whose app is starting goes on without a quorum.
+const quorumPatience = 2 * time.Second
+
 // leadership is what a member keeps for the term in which it leads.
 type leadership struct {
 	first       id.Index // of the term's first entry
@@ -29,6 +32,8 @@ type leadership struct {
 	swap        []Change  // what is left to propose of that handover's
 	onward      Swap      // what the transferee is to make, if it is only a stopover
 	stopsOver   bool      // this member has taken on such a handover
+	// givesUpAt is zero while it has a quorum.
+	givesUpAt time.Duration
 }
 
 // follower is the leader's view of a member, itself included.
@@ -148,9 +153,27 @@ func (g *Group) proposed(err error) {
 }
 
 func (g *Group) checkQuorum() {
-	if g.lead != nil && !g.configuration.hasQuorum(g.live) && g.rescue() == nil {
+	switch {
+	case g.lead == nil:
+	case g.configuration.hasQuorum(g.live) || g.rescue() != nil:
+		g.lead.givesUpAt = 0
+	case !g.awaitsQuorum():
 		g.resign("it cannot reach a quorum")
 	}
+}
+
+// awaitsQuorum reports whether a leader whose app is starting may wait a little for voters that are only silent.
+// It can commit and confirm nothing meanwhile, and holds up no election. So only its own clients wait, as they must
+// for the start in any case.
+func (g *Group) awaitsQuorum() bool {
+	mayOnlyBeLate := func(m *Member) bool { return m.Boot != 0 && !g.absent[m.ID] }
+	if g.options.IsStarting == nil || !g.options.IsStarting() || !g.configuration.hasQuorum(mayOnlyBeLate) {
+		return false
+	}
+	if g.lead.givesUpAt == 0 {
+		g.lead.givesUpAt = g.now + quorumPatience
+	}
+	return !g.due(g.lead.givesUpAt)
 }
 
 func (g *Group) advanceLeadership() {

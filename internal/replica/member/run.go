@@ -125,6 +125,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 		Contacts: r.contacts, ListedSite: r.node.listedSite, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
 	}
 	config.MachineID, config.TrustsMemory = machine.ID(), r.node.Memos != nil
+	config.IsStarting = func() bool { lead := r.view.Load().lead; return lead != nil && lead.IsStarting() }
 	if s != nil {
 		config.Mark = s.Mark()
 	}
