@@ -39,7 +39,7 @@ func (p *heartbeats) prepareCalls() {
 func (p *heartbeats) rise(boot uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.isUp {
+	if p.isUp || p.session.ctx.Err() != nil {
 		return
 	}
 	if p.calls == nil {
