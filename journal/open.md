@@ -12,8 +12,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Starts
 
-- **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left).
-- **So can the second start in a row that is killed for its time:** `TestASaveOutlivesManyStartsThatAreKilledForTheirTime`. [A long recovery needs that commit](uncut-starts.md#a-start-that-runs-out-of-time).
 - **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
 
 ### Former members

@@ -20,7 +20,7 @@ Here anything that waits still gets its cut, so I2 and I3 are as they were. Thes
 | A deploy, `stop` or `restart` | Its record waits for the start to end, unless the one before it hung. Otherwise that record's cut would commit the start. |
 | A long recovery | The blocks are on disk, and not in memory. From 64 MiB on, each time that they double, the members are asked for room for twice as many. If one lacks it, the start is cut as it goes. |
 | The app's own exit | What it wrote commits, and the next run starts on that, as on one server. |
-| `limits.start_timeout` | The first such start in a row [is undone](#a-start-that-runs-out-of-time). |
+| `limits.start_timeout` | Such a start [is undone](#a-start-that-runs-out-of-time). |
 
 An [earlier attempt](bugs/a-starting-app-got-no-grace.md) gave up at 384 KiB, and so cured only small starts. Its fear that a crash would repeat a start's outside effects is gone, now that each call commits.
 
@@ -29,8 +29,16 @@ An [earlier attempt](bugs/a-starting-app-got-no-grace.md) gave up at 384 KiB, an
 At first a kill at `start_timeout` committed too. But one server would not have killed that start, so a stalled machine cost an app its save. Now the primary ends, which undoes the start, and the next one inherits its failure.
 So `status`, the count of failures and a deploy of a correction see what they saw before.
 
-To undo every such start would make a recovery that needs several of them loop for ever. Nothing tells its writes from the removal of a save: it may write its progress early, and then compute. So only the first in a row is undone.
-That costs such a recovery one more timeout, and any other app 0.2 s before its next start. `TestASaveOutlivesManyStartsThatAreKilledForTheirTime` shows what is left.
+Only the first in a row was undone at first, since a recovery might need what each of its starts had done. That still lost the save at the second, and a recovery of 70 s that began anew each time never ended.
+Now a release that has served gets another `start_timeout` whenever it has changed a file in the last, or used a quarter of a core. So no recovery needs a second start, and every start that is killed is undone.
+A start that has been cut is not killed for its time at all, since its memory may hold the only save.
+
+| Not chosen | Why |
+|---|---|
+| Double the timeout at each failure | It needs no sign of work, but repeats the recovery, and an app that hangs on one node would be passed to another only after hours. |
+| Count printed lines as work | An app that waits for something prints lines too. |
+
+A hung start that has written anything is now killed after two timeouts, and one that spins or keeps writing never is. `status` then says that it is overdue. A command does not wait for such a start, and undoes it if it can.
 
 A job's outcome can also cut a start. By reading, it is recorded as the container dies, before the next has written. Deploy jobs finish only in a trial or a first deploy. We changed neither.
 
@@ -46,7 +54,7 @@ A failover in mid-start repeats the whole recovery. A deploy that meets a start 
 
 ## What is left
 
-A start that has been cut for a call or for room is still at risk from a shutdown that has waited a minute (`TestAShutdownCutsNoStartShort`, an expected failure), and from a crash.
-To leave such a start uncut is what 0.4.0 did for calls in a trial start, and it charged twice.
+A start that has been cut for a call or for room loses its save to a crash, to a shutdown that has waited a minute, or to a planned stop once it is overdue. One server loses it too, whenever its app is ended between the deletion and its next save.
+To leave such a start uncut is what 0.4.0 did for calls in a trial start, and it charged twice. So [the guarantees](../docs/guarantees.md#the-app-is-a-black-box) state this as a limit.
 
 **Tests:** `TestASaveOutlivesAStartThatIsCutShort`, and those in `replica/primary/start_test.go`.

@@ -79,17 +79,6 @@ func TestAShutdownWaitsOnlyAMinuteForAStart(t *testing.T) {
 	})
 }
 
-func TestAShutdownCutsNoStartShort(t *testing.T) {
-	if testkit.KnownBug(t, "1 of its starts were cut short") {
-		return
-	}
-	inBubble(t, func(t *testing.T) {
-		c := newStarting(t, 3*time.Minute, true)
-		c.shutDown()
-		c.primary.expectStop(t, 0)
-	})
-}
-
 func TestASaveOutlivesAStartThatIsCutShort(t *testing.T) {
 	t.Parallel()
 	const start = 3 * time.Minute
@@ -150,9 +139,6 @@ func TestASaveOutlivesAStartThatIsKilledForItsTime(t *testing.T) {
 }
 
 func TestASaveOutlivesManyStartsThatAreKilledForTheirTime(t *testing.T) {
-	if testkit.KnownBug(t, "a start found no save") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		if savesLostBy(t, 3) > 0 {
 			t.Error("a start found no save")

@@ -334,11 +334,12 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 		_ = p.Close()
 	}
 	if p.startTime > 0 && p.handler == nil {
-		p.loading.Store(true)
-		if p.consumes && p.markSave('c') == 'c' {
-			p.lostSaves.Add(1)
+		if hasBegun := p.loading.Swap(true); !hasBegun {
+			if p.consumes && p.markSave('c') == 'c' {
+				p.lostSaves.Add(1)
+			}
+			p.callOut()
 		}
-		p.callOut()
 		if p.hangs {
 			notify.Sleep(p.alive, p.startTime)
 			return app.ErrNeverHealthy

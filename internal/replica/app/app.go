@@ -207,6 +207,36 @@ func (a *App) OpenWrite(req *exchange.Request, connected func() error) (*exchang
 // ErrNeverHealthy is wrapped by the failure of a start that has used up its time.
 var ErrNeverHealthy = errors.New("the app was not healthy")
 
+// busyCPUs is far more than it takes to fail probes.
+const busyCPUs = 0.25
+
+// LateStart is such a failure. The app runs on, so its caller may wait again.
+type LateStart struct {
+	error
+	// WasBusy says that it has used the processor as work does, and KeptExiting that it is being started anew.
+	WasBusy, KeptExiting bool
+}
+
+func (e *LateStart) Unwrap() error { return e.error }
+
+// lateStart takes what the app had used when the wait began.
+func (a *App) lateStart(last error, usedBefore time.Duration) error {
+	timeout, cpus := a.spec.Limits.StartTimeout, busyCPUs
+	if limit := a.spec.Resources.CPUs; limit > 0 {
+		cpus = min(cpus, limit/2)
+	}
+	exit := a.Retried()
+	if exit != nil {
+		last = fmt.Errorf("%w each time that it was started", exit)
+	} else if others := a.otherPorts(); len(others) > 0 {
+		last = fmt.Errorf("%w; it listens on the ports %v instead", last, others)
+	}
+	return &LateStart{
+		error:   fmt.Errorf("%w within %v: %w", ErrNeverHealthy, timeout, last),
+		WasBusy: (a.Usage().CPU - usedBefore).Seconds() >= cpus*timeout.Seconds(), KeptExiting: exit != nil,
+	}
+}
+
 // WaitHealthy returns nil once the app is ready for requests, and an error if it
 // exits first or takes longer than its spec allows. Until then an app with sidecars is started again if it exits.
 func (a *App) WaitHealthy(ctx context.Context) error {
@@ -218,7 +248,7 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 }
 
 func (a *App) waitHealthy(ctx context.Context) error {
-	deadline := time.Now().Add(a.spec.Limits.StartTimeout)
+	deadline, used := time.Now().Add(a.spec.Limits.StartTimeout), a.Usage().CPU
 	// Close would interrupt a probe, but the caller is still waiting here.
 	defer context.AfterFunc(ctx, func() { _ = a.Kill() })()
 	search := portSearch{app: a, lookedAt: time.Now()}
@@ -248,12 +278,7 @@ func (a *App) waitHealthy(ctx context.Context) error {
 			return err
 		}
 		if time.Now().After(deadline) {
-			if exit := a.Retried(); exit != nil {
-				err = fmt.Errorf("%w each time that it was started", exit)
-			} else if others := a.otherPorts(); len(others) > 0 {
-				err = fmt.Errorf("%w; it listens on the ports %v instead", err, others)
-			}
-			return fmt.Errorf("%w within %v: %w", ErrNeverHealthy, a.spec.Limits.StartTimeout, err)
+			return a.lateStart(err, used)
 		}
 		select {
 		case <-time.After(interval):

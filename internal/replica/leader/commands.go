@@ -345,7 +345,7 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 		plan := drain.Plan{Purpose: drain.Deploy, Policy: drain.AwaitOrGiveWay, Hold: timeout}
 		_, resume, err = l.drain(draining, l.cfg.Shutdown.begun, p, plan)
 		stop()
-	} else if p.IsBusy() || p.IsStarting() { // Sleep can wait.
+	} else if p.IsBusy() || p.IsStarting() || p.IsOverdue() { // Sleep can wait.
 		return ErrUndrained
 	} else {
 		_, resume, err = l.drain(ctx, ctx, p, drain.Plan{Purpose: drain.Pause, Hold: timeout})

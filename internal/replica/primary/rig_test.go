@@ -78,7 +78,8 @@ type rig struct {
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
 	// startFailure is how each start then ends, and hungStart is [Config.HungStart].
-	startFailure, hungStart error
+	startFailure error
+	hungStart    *HungStartError
 	// activity tells the primary of a write for no request. crowded leaves the members no room for a large cut.
 	activity chan struct{}
 	crowded  atomic.Bool

@@ -6,6 +6,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -50,20 +51,71 @@ func (c *committer) noteWrites() {
 }
 
 // HungStartError ends a Primary that has killed a start for its time, so that nothing of that start commits.
-type HungStartError struct{ Err error }
+type HungStartError struct {
+	Err error
+	// Failures counts it with those before it.
+	Failures int
+}
 
 func (e *HungStartError) Error() string { return e.Err.Error() + "; what that start wrote is undone" }
 
-// undoIfHung keeps a save that such a start may have consumed, since one server would not have killed it. Only the
-// first failure in a row is undone: a long recovery may need what each of its starts has done.
-func (p *Primary) undoIfHung(failure error) {
-	_, _, before := p.app.health()
-	hasServed := p.proven.Load() && (!p.cfg.NewCode || p.app.recovered.Load() != nil)
-	if !errors.Is(failure, app.ErrNeverHealthy) || before != nil || !hasServed {
-		return
+// hasServed reports whether the release is known to be able to start.
+func (p *Primary) hasServed() bool {
+	return p.proven.Load() && (!p.cfg.NewCode || p.app.recovered.Load() != nil)
+}
+
+// awaitStart is WaitHealthy. But a release that has served may need any time to recover from a crash, so it is given
+// another start_timeout for as long as it was at work in the last.
+func (p *Primary) awaitStart(ctx context.Context, started App) error {
+	defer p.app.setOverdue(nil)
+	for seen := p.cfg.Mount.Changes(); ; {
+		err := started.WaitHealthy(ctx)
+		if !errors.Is(err, app.ErrNeverHealthy) || !p.hasServed() || ctx.Err() != nil {
+			return err
+		}
+		changes, failure := p.cfg.Mount.ChangesSoFar()
+		late, isKnown := errors.AsType[*app.LateStart](err)
+		var why string
+		switch {
+		case failure != nil, isKnown && late.KeptExiting:
+			return err
+		case changes != seen, isKnown && late.WasBusy:
+			why = "it is still at work"
+		case p.specHasGrace() && !p.commits.is(p.commits.pipeline.CanDropStart):
+			why = "what it has written has committed, and it may hold its last save only in memory"
+		default:
+			return err
+		}
+		seen, err = changes, fmt.Errorf("%w; it is given more time, since %s", err, why)
+		if !p.app.setOverdue(err) {
+			p.cfg.Report("app-slow", err.Error())
+		}
 	}
-	if p.commits.is(p.commits.pipeline.CanDropStart) {
-		undone := &HungStartError{failure}
+}
+
+// setOverdue says why a start goes on past its time, if one does, and reports whether one already did.
+func (s *supervisor) setOverdue(why error) (was bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was, s.overdue = s.overdue != nil, why
+	if why != nil {
+		s.changed.Broadcast()
+	}
+	return was
+}
+
+// IsOverdue reports whether a start goes on past its time.
+func (p *Primary) IsOverdue() bool {
+	p.app.mu.Lock()
+	defer p.app.mu.Unlock()
+	return p.app.overdue != nil
+}
+
+// undoIfHung keeps a save that such a start may have consumed, since one server would not have killed it.
+func (p *Primary) undoIfHung(failure error) {
+	if errors.Is(failure, app.ErrNeverHealthy) && p.hasServed() && p.commits.is(p.commits.pipeline.CanDropStart) {
+		_, before, _ := p.app.health()
+		undone := &HungStartError{failure, before + 1}
 		p.cfg.Report("app-failed", undone.Error())
 		p.fail(undone)
 	}
@@ -71,12 +123,13 @@ func (p *Primary) undoIfHung(failure error) {
 
 // IsStarting reports whether an app with a stop_grace is starting. It may have consumed what it saved as it
 // last stopped, and be unable to save that again until it is healthy.
-// One whose last start hung may never be, and does not count. Nor does the pause after a failure.
+// One that is overdue, or whose last start hung, may never be, and does not count.
+// Nor does the pause after a failure.
 func (p *Primary) IsStarting() bool {
 	p.app.mu.Lock()
 	defer p.app.mu.Unlock()
 	isRetrying := p.app.starting != nil && !errors.Is(p.app.lastErr, app.ErrNeverHealthy)
-	mayBecomeHealthy := p.app.lastErr == nil || isRetrying
+	mayBecomeHealthy := p.app.overdue == nil && (p.app.lastErr == nil || isRetrying)
 	return p.specHasGrace() && p.app.healthy == nil && mayBecomeHealthy && !p.app.isStopped()
 }
 
@@ -92,9 +145,19 @@ func (p *Primary) AwaitStart(ctx context.Context) (waited bool) {
 }
 
 // AwaitUncutStart is for a caller of [Primary.Amend] that can wait, so that its cut does not commit part of a start.
+// A start that may never end is undone instead. That ends the Primary, and the caller must use the next.
 func (p *Primary) AwaitUncutStart(ctx context.Context) {
-	if p.commits.is(p.commits.pipeline.IsStarting) {
-		p.awaitStartWhile(ctx, p.IsStarting)
+	if !p.commits.is(p.commits.pipeline.IsStarting) {
+		return
+	}
+	p.awaitStartWhile(ctx, p.IsStarting)
+	_, _, failure := p.app.health()
+	if ctx.Err() != nil || p.Err() != nil || !errors.Is(failure, app.ErrNeverHealthy) {
+		return
+	}
+	changes, err := p.cfg.Mount.ChangesSoFar()
+	if err == nil && changes != p.trial.changesAtStart {
+		p.undoIfHung(failure)
 	}
 }
 

@@ -127,25 +127,84 @@ func TestALargeStartIsCutOnlyIfSomeMemberMayLackRoomForIt(t *testing.T) {
 	}
 }
 
-// A long recovery may go on from where each of its starts was killed.
-func TestOnlyTheFirstStartInARowThatHangsIsUndone(t *testing.T) {
+func (r *rig) awaitUndoneStart() *HungStartError {
+	r.t.Helper()
+	<-r.primary.Done()
+	r.expectCommittedNote("saved")
+	undone, ok := errors.AsType[*HungStartError](r.primary.Err())
+	if !ok {
+		r.t.Fatalf("it has ended with: %v", r.primary.Err())
+	}
+	return undone
+}
+
+func TestEachStartThatHangsIsUndone(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.startFailure = app.ErrNeverHealthy
 		r.consumeSave()
-		<-r.primary.Done()
-		r.expectCommittedNote("saved")
-		undone, ok := errors.AsType[*HungStartError](r.primary.Err())
-		if !ok {
-			r.t.Fatalf("it has ended with: %v", r.primary.Err())
+		for failures := 1; failures < 4; failures++ {
+			r.hungStart = r.awaitUndoneStart()
+			r.failOver()
+			if stats := r.primary.Stats(); stats.AppError == nil || stats.AppFailures != failures {
+				r.t.Errorf("after %d failures it knows of %d, and %v", failures, stats.AppFailures, stats.AppError)
+			}
+			synctest.Wait()
+			r.note("consumed")
+		}
+	})
+}
+
+func TestAStartIsNotKilledForItsTimeWhileItChangesFiles(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startFailure = app.ErrNeverHealthy
+		r.consumeSave()
+		launches := r.launches.Load()
+		for range 30 {
+			<-time.After(longStart * 2 / 3)
+			r.note("recovering")
+		}
+		if r.primary.Err() != nil || r.launches.Load() != launches || r.primary.Stats().AppError == nil {
+			r.t.Errorf("it has ended with %v, or says nothing: %+v", r.primary.Err(), r.primary.Stats())
+		}
+		r.primary.AwaitUncutStart(r.t.Context()) // as for the deploy of a correction
+		r.awaitUndoneStart()
+	})
+}
+
+func TestAStartThatHasCommittedForACallIsNotKilledForItsTime(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startFailure = app.ErrNeverHealthy
+		r.consumeSave()
+		launches := r.launches.Load()
+		testkit.Check(r.t, r.primary.AwaitOutbound(r.t.Context()))
+		<-time.After(10 * longStart)
+		if r.primary.Err() != nil || r.launches.Load() != launches {
+			r.t.Errorf("the start was killed, and the primary has ended with %v", r.primary.Err())
+		}
+		if r.primary.AwaitStart(r.t.Context()) {
+			r.t.Error("a command would wait for a start that may never end")
+		}
+	})
+}
+
+func TestAnAppWhoseHealthKeepsFailingIsShownAndRestarted(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		launches, sick := r.launches.Load(), r.primary.app.current().App.(*counter)
+		sick.unhealthy.Store(true)
+		<-time.After(wellInterval + sickAfter*sickInterval)
+		if err := r.primary.Stats().AppError; !errors.Is(err, errSick) {
+			r.t.Errorf("its problem is %v", err)
+		}
+		sick.unhealthy.Store(false)
+		<-time.After(time.Hour)
+		if err := r.primary.Stats().AppError; err != nil || r.launches.Load() != launches {
+			r.t.Errorf("an app that has recovered was restarted, or has the problem %v", err)
 		}
 
-		r.hungStart = undone.Err
-		r.failOver()
-		if r.primary.Stats().AppError == nil {
-			r.t.Error("the failure is forgotten")
+		sick.unhealthy.Store(true)
+		<-time.After(time.Hour)
+		if err := r.primary.Stats().AppError; err != nil || r.launches.Load() != launches+1 {
+			r.t.Errorf("there were %d restarts, and the problem is %v", r.launches.Load()-launches, err)
 		}
-		r.note("half recovered")
-		<-time.After(longStart + time.Second)
-		r.expectCommittedNote("half recovered")
 	})
 }

@@ -96,6 +96,10 @@ type supervisor struct {
 	report func(kind, message string)
 	// fail ends the Primary.
 	fail func(error)
+	// awaitStart returns once a run is healthy, or has failed to become so.
+	awaitStart func(context.Context, App) error
+	// isSick asks a run after its health. It is nil if the spec has no `health`.
+	isSick func(*run) bool
 	// undoIfHung is told how each run has ended, before what a failed start wrote may be cut.
 	undoIfHung func(error)
 	// lendRoom is [capture.Mount.Starting].
@@ -122,6 +126,8 @@ type supervisor struct {
 	changed           notify.Signal
 	failures          int
 	firstErr, lastErr error
+	// overdue is set while a start goes on past its time, and sickness while a healthy run's `health` keeps failing.
+	overdue, sickness error
 }
 
 // run restarts the app until ctx ends.
@@ -197,7 +203,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	if !s.beginStart(current) {
 		return nil
 	}
-	if err := started.WaitHealthy(ctx); s.wasStopped(current) != nil {
+	if err := s.awaitStart(ctx, started); s.wasStopped(current) != nil {
 		notify.Await(ctx, started.Done()) // it keeps the rest of its grace
 		return nil
 	} else if err != nil {
@@ -211,6 +217,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	s.viewer.started(current)
 	current.syncs.beginHolding()
 	s.setHealthy(current)
+	defer s.whileHealthy(ctx, current)()
 	select {
 	case <-ctx.Done():
 		return nil
@@ -286,7 +293,7 @@ func (s *supervisor) firstRun() (over bool, failure error) {
 func (s *supervisor) health() (healthy bool, failures int, lastErr error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.healthy != nil, s.failures, s.lastErr
+	return s.healthy != nil, s.failures, cmp.Or(s.overdue, s.sickness, s.lastErr)
 }
 
 // isServing reports whether a run that has become healthy is neither dead nor being stopped.
