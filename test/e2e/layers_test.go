@@ -171,3 +171,21 @@ func TestStatusSuggestsScratchForWhatReadsLog(t *testing.T) {
 		return strings.Contains(fmt.Sprint(seen.Warnings), `"/var/log/app/access"`)
 	})
 }
+
+func TestACommandReachesTheFilesOfAnAppThatCannotStart(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := drawerSpec().With(rig.Spec{"state": "/data"}).WithEnv("PID_FILE", "/app.pid")
+	s := c.Deploy(spec, "--primary", "london")
+	s.Expect("200", "london-1", "PUT /file/data/damaged", "x")
+	c.Run("stop", s.Name)
+	expectFailure(c, []string{"start", s.Name}, "file exists")
+
+	expectFailure(c, []string{"exec", s.Name, "--", "/drawer", "remove", "/absent"}, "no such file")
+	c.Run("exec", s.Name, "--", "/drawer", "remove", "/app.pid")
+	c.Run("exec", s.Name, "--", "/drawer", "remove", "/data/damaged")
+	s.Expect("503 stopped", "london-1", "GET /file/app.pid", "")
+	c.Must(c.Kill(t.Context(), "london-1"))
+	c.Run("start", s.Name)
+	expectFiles(s, "a repair", map[string]string{"/data/damaged": "none"})
+}

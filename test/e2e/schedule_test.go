@@ -72,7 +72,8 @@ func TestAScheduledJobRunsAtMostOnceForEachTime(t *testing.T) {
 
 	c.Run("stop", s.Name)
 	s.Expect("503 stopped", "london-1", "POST /echo", "")
-	expectFailure(c, []string{"exec", s.Name, "--", "/hostile"}, "driftwell start")
+	c.Run("exec", s.Name, "--", "/hostile", apps.Shell)
+	s.Expect("503 stopped", "london-1", "POST /echo", "")
 	c.Run("start", s.Name)
 	c.Run("restart", s.Name)
 	runsOnAndNeverTwice()

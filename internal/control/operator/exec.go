@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -20,11 +19,7 @@ type ExecRequest struct {
 // Exec returns a transport for package execution, to a primary that is ready for a command.
 // The command itself is not sent here, so looking for the primary again cannot repeat it.
 func (cl *Client) Exec(ctx context.Context, name, caller string) (transport io.ReadWriteCloser, err error) {
-	var stopped bool
 	_, err = cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) (err error) {
-		if stopped = c.Reports[primary].Stopped; stopped { // The catalog may not have heard.
-			return nil
-		}
 		subject, _ := json.Marshal(ExecRequest{c.Record.ID, caller}) // strings and a number
 		if transport, err = cl.Peers.StreamAbout(ctx, primary, MethodExec, string(subject)); err != nil {
 			return err
@@ -34,9 +29,6 @@ func (cl *Client) Exec(ctx context.Context, name, caller string) (transport io.R
 		}
 		return err
 	})
-	if err == nil && stopped {
-		return nil, fmt.Errorf("%s is stopped; `driftwell start %s` starts it", name, id.ParentOf(name))
-	}
 	return transport, err
 }
 

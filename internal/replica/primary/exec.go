@@ -28,7 +28,8 @@ func (p *Primary) Exec(ctx context.Context, caller string, transport io.ReadWrit
 	if p.commands.Add(1) > MaxCommands {
 		return fmt.Errorf("%d commands are running in the service already, which is the most that it may have", MaxCommands)
 	}
-	current, err := p.confirmedApp(ctx)
+	current, giveBack, err := p.containerForCommand(ctx)
+	defer giveBack()
 	if err != nil {
 		return err
 	}
@@ -72,6 +73,26 @@ func (c watchedCommand) Wait(ctx context.Context) (status int, err error) {
 		c.viewer.tell(c.in.doubts.CommandKilled)
 	}
 	return status, err
+}
+
+// containerForCommand is confirmedApp, but also serves a stopped service. The caller must call giveBack in any case.
+func (p *Primary) containerForCommand(ctx context.Context) (current *run, giveBack func(), err error) {
+	if p.cfg.CreateIdle == nil {
+		current, err = p.confirmedApp(ctx)
+		if _, failures, _ := p.app.health(); current == nil && failures > 0 {
+			err = fmt.Errorf("%w; to reach its files, run `driftwell stop` first", err)
+		}
+		return current, func() {}, err
+	}
+	ctx, stop := notify.Either(ctx, p.ctx)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, CommandWait)
+	defer cancel()
+	current, giveBack, err = p.app.borrowIdle(ctx)
+	if err == nil {
+		err = p.Hold().Wait(ctx)
+	}
+	return current, giveBack, err
 }
 
 // confirmedApp passes the gate once, so that no command starts on a primary that is deposed or is handing over.

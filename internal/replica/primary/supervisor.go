@@ -128,6 +128,7 @@ type supervisor struct {
 	firstErr, lastErr error
 	// overdue is set while a start goes on past its time, and sickness while a healthy run's `health` keeps failing.
 	overdue, sickness error
+	idle              idleContainer
 }
 
 // run restarts the app until ctx ends.

@@ -37,6 +37,13 @@ import (
 var nameless *os.File
 
 func main() {
+	if len(os.Args) == 3 && os.Args[1] == "remove" {
+		err := os.Remove(os.Args[2])
+		if err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	self := rand.Text()
 	err := errors.Join(save(os.Getenv("SETTINGS"), "settings", os.O_TRUNC), save(os.Getenv("STAMP"), self, os.O_TRUNC),
 		save(os.Getenv("PID_FILE"), "1", os.O_EXCL))
