@@ -385,7 +385,7 @@ bench-fleet-simulated: setup
 
 example-images:
 	@scripts/setup --examples
-	go run ./test/cmd/mkimage rails webdis django dokuwiki miniflux postgres redis pocketbase node-red wordpress mariadb
+	go run ./test/cmd/mkimage rails webdis django dokuwiki miniflux postgres redis pocketbase node-red wordpress mariadb mediawiki
 
 setup:
 	@scripts/setup

@@ -17,6 +17,7 @@ func checkNewKeys(declared spec.Spec, allows func(version.Feature) bool) error {
 		feature version.Feature
 	}{
 		{"secrets", declared.SecretsFile != "", version.SecretRefs},
+		{"readers: auto", declared.Readers == spec.ReadersAuto, version.AutoReaders},
 		{"at_deploy", len(declared.DeployJobs()) > 0, version.DeployJobs},
 		{"graphql` and `jsonrpc", declared.HasReadsByBody(), version.ReadsByBody},
 	} {

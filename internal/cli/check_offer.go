@@ -24,7 +24,7 @@ func newOffer(file specFile, report *appcheck.Report) offer {
 		return o
 	}
 	readers := report.Readers
-	isSound := file.Readers == spec.ReadersNone || report.LiveMayStay
+	isSound := file.Readers == spec.ReadersNone || file.Readers == spec.ReadersAuto || report.LiveMayStay
 	if isSound && valueOf(stated, "readers") != nil {
 		readers = file.Readers
 	}

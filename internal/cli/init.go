@@ -21,7 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// starterText has no readers and keeps the strongest level, since nothing is known of the app.
+// starterText has only what needs no knowledge of the app.
 const starterText = `# Written by "driftwell init". "driftwell check" tries it on this machine.
 name: %s
 image: %s
@@ -33,8 +33,9 @@ image: %s
 
 // readsText is in every draft that has a port for HTTP.
 const readsText = `
+consistency: session # each client sees its own writes at once, and those of others soon
+readers: auto # a read is served nearby once copies have agreed with the primary about it
 # All other requests are writes, whose responses are saved at several sites.
-# "driftwell check --write" adds the readers and the static routes that suit the app.
 reads:
   - GET /
 # writes: [GET /confirm/] # any GET whose changes must be saved, and made only once
@@ -126,8 +127,8 @@ func newInitCommand() *cobra.Command {
 			note(cmd, "Wrote %[1]s. Run `driftwell deploy %[1]s`, and then `driftwell proxy` to connect.", *output)
 			return nil
 		}
-		note(cmd, "Wrote %[1]s, in which every GET is a read. Try it with `driftwell check --write %[1]s`, "+
-			"and then run `driftwell deploy %[1]s`.", *output)
+		note(cmd, "Wrote %[1]s, in which every GET is a read. Run `driftwell deploy %[1]s`, "+
+			"or try it first with `driftwell check %[1]s`.", *output)
 		return nil
 	}
 	return cmd

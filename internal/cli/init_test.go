@@ -48,7 +48,8 @@ func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
 	file, err := readSpec("specs/shop.yaml")
 	testkit.Check(t, err)
 	isImages := file.Name == "my-shop" && file.Port == 8080 && file.State.String() == "/var/lib/shop"
-	if !isImages || file.Command != nil || len(file.Reads) != 1 || file.HasWeakReads() {
+	isNear := file.HasAutoReaders() && file.HasSessionReads()
+	if !isImages || file.Command != nil || len(file.Reads) != 1 || !isNear {
 		t.Errorf("the spec is:\n%s", file.text)
 	}
 	if ref := image.Resolve("specs", file.Image); ref != sh.path("My_Shop.tar") {

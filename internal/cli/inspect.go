@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -120,7 +121,12 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 	for _, m := range status.Members {
 		rows = append(rows, []string{string(m.Node), string(m.Site), string(m.Role), yesOrNo(m.Voter), yesOrNo(m.Up), fmt.Sprint(m.Version), fmt.Sprint(m.Lag), remark(m)})
 	}
-	return printTable(cmd, []string{"NODE", "SITE", "ROLE", "VOTER", "UP", "VERSION", "LAG", ""}, rows)
+	err := printTable(cmd, []string{"NODE", "SITE", "ROLE", "VOTER", "UP", "VERSION", "LAG", ""}, rows)
+	if routes := describeRoutes(status); err == nil && len(routes) > 0 {
+		head := [][]string{nil, {"ROUTE", "COPY", "NEAR", "FAR", "WHY NOT NEARER"}}
+		return printTable(cmd, nil, slices.Concat(head, routes))
+	}
+	return err
 }
 
 // describeUse says what the service's containers use at each node that runs any.

@@ -69,6 +69,8 @@ func (r *route) mayAnswer(node id.Node, c choice) bool {
 	switch {
 	case !r.peers.Alive(node):
 		return false
+	case c.copiesRelay && r.primaryWorks() && 2*r.peers.RTT(node) >= r.peers.RTT(r.primary):
+		return false // It would save the primary no work, and the client little time.
 	case c.lacksIndex():
 		return r.relay == "" // A relay passes on no question for an index.
 	default:
@@ -95,7 +97,7 @@ func (r *route) pickBalanced(c choice, primaryWorks bool) (t target, ok bool) {
 	}
 	s.Trip += c.allowance // A wait that the read has asked for is no sign of a slow member.
 	t.ticket = s.Send(s.now, s.usual)
-	if s.HasRival {
+	if s.HasRival && !c.copiesRelay {
 		t.hedgeAfter = t.ticket.HedgeAfter()
 	}
 	return t, true
@@ -131,7 +133,7 @@ func (r *route) ended(ctx context.Context, need consistency.Need, o outcome) {
 	defer r.mu.Unlock()
 	switch now := r.now(); {
 	case o.err == nil:
-		ticket.Answered(now, o.answer.Timing.Queue, o.answer.Timing.App, o.answer.Timing.Commit)
+		ticket.Answered(now, o.answer.Timing.Queue, o.answer.Timing.App, o.heldAtCopy())
 	case ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.DeadlineExceeded):
 		ticket.Abandoned(now)
 		return
@@ -141,6 +143,7 @@ func (r *route) ended(ctx context.Context, need consistency.Need, o outcome) {
 		ticket.Failed()
 	}
 	r.noteStanding(need, o)
+	r.noteNearCopy(o)
 }
 
 // noteStanding notes whether a copy was able to answer a read. The caller holds r.mu.
@@ -169,6 +172,7 @@ func (r *route) noteAnswer(from id.Node, write bool, answer *exchange.Answer, he
 		m.reads.NotePressure(r.now(), float64(answer.Pressure)/100)
 	}
 	if write {
+		r.lastWrite.Store(max(r.lastWrite.Load(), uint64(answer.Version)))
 		r.balancer.WriteAnswered(r.now(), answer.Timing.Queue)
 	} else {
 		r.balancer.Finished(hedgedInVain)

@@ -146,6 +146,7 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 	if v.isStatic && cache.IsPlainGet(v.r) {
 		cache.TrimStatic(req.Header)
 	}
+	v.coverTokenless(req, route)
 	v.dropForeignValidators(req)
 	v.nameSender(req)
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
@@ -171,8 +172,8 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 	for body := req.Body; ; req.Body = body {
 		d := v.newDelivery(req)
 		answer, p := v.runThroughCache(d)
-		v.seen.Write, v.seen.AnyCopy = req.Write, d.choice.anyCopy
-		if answer != nil && !d.choice.anyCopy {
+		v.seen.Write, v.seen.AnyCopy = req.Write, d.couldCopyServe(answer)
+		if answer != nil && !v.seen.AnyCopy {
 			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
 		}
 		v.cover(d.shown, req.Release)

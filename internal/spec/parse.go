@@ -319,7 +319,7 @@ func parseRouteLevel(text string) (consistency.Level, error) {
 }
 
 func parseReaders(text string) (Readers, error) {
-	return oneOf(text, "a kind of reader", ReadersNone, ReadersSnapshot, ReadersLive)
+	return oneOf(text, "a kind of reader", ReadersNone, ReadersAuto, ReadersSnapshot, ReadersLive)
 }
 
 func parsePlacement(text string) (Placement, error) {

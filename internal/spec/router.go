@@ -50,6 +50,9 @@ func (s Spec) RoutingDigest() string {
 	if s.Outbound { // The digest has never counted the readers of such a spec.
 		readers = ReadersNone
 	}
+	if s.HasAutoReaders() {
+		readers = ReadersAuto
+	}
 	fmt.Fprintf(sum, "%q %q %d", s.Consistency, readers, s.Staleness)
 	for _, read := range s.Reads {
 		fmt.Fprintf(sum, " read %q %q", read.Match, read.Consistency)

@@ -157,6 +157,7 @@ const (
 	// clients: in one run on three continents, live ones answered all session reads on the client's continent, and snapshots 85.9%.
 	// Turn on the kind that `driftwell check` recommends. See journal/readers.md, "On three continents".
 	ReadersNone     Readers = "none"
+	ReadersAuto     Readers = "auto"
 	ReadersSnapshot Readers = "snapshot"
 	ReadersLive     Readers = "live"
 )
@@ -274,18 +275,24 @@ func (s Spec) ReaderKind() Readers {
 	if s.Stopped {
 		return ReadersNone
 	}
+	if s.Readers == ReadersAuto {
+		return ReadersSnapshot
+	}
 	if s.Readers == ReadersLive && s.mayCacheInScratch() {
 		return ReadersSnapshot // What a live reader kept there would be a cache that no write reaches.
 	}
 	return s.Readers
 }
 
+// HasAutoReaders reports whether readers' answers must be compared with the primary's before any is used.
+func (s Spec) HasAutoReaders() bool { return s.Readers == ReadersAuto && !s.Stopped }
+
 // WatchesLocks reports whether the app's file locks hide its work from readers, even if snapshots stand in for those.
 func (s Spec) WatchesLocks() bool { return s.Readers == ReadersLive && !s.Stopped }
 
 // ReadersNotice says why ReaderKind is not what the spec asks for, or is empty.
 func (s Spec) ReadersNotice() string {
-	if s.ReaderKind() == s.Readers || s.Stopped {
+	if s.Readers != ReadersLive || s.ReaderKind() != ReadersSnapshot {
 		return ""
 	}
 	return "With `scratch`, snapshot readers stand in for live ones, which would keep a stale cache there. Set `readers: snapshot`."

@@ -14,6 +14,8 @@ const (
 //
 // Keep the rows in alphabetical order.
 var (
+	// AutoReaders is the spec's `readers: auto`.
+	AutoReaders = Feature{since: 5}
 	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
 	ClaimsInMemos = Feature{since: 5}
 	// Departures lets a configuration record how far its members, and those that have left, had acknowledged the log.

@@ -50,7 +50,7 @@ func (r *run) wantsPartialCopy(p transfer.Progress) bool {
 		return false
 	}
 	hasRoom := r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/4
-	return hasRoom && r.Spec().ReaderKind() != spec.ReadersNone
+	return hasRoom && r.Spec().ReaderKind() != spec.ReadersNone && !r.Spec().HasAutoReaders()
 }
 
 // yieldDiskToFullCopy ends a partial copy once the rest of the full one would not fit beside it. Neither the blocks

@@ -37,6 +37,8 @@
 //  7. It is replaced if anything that it has looked at outside `state` changes, or if it keeps a temporary file
 //     there (layer.go).
 //
+// Under `readers: auto` a snapshot reader may change its files, and package auto judges each answer (trial.go).
+//
 // Containers start when reads arrive and stop when they cease. A Reader owns
 // one goroutine, the supervisor, that decides all of this, one for each mount, and
 // a brief one for each event. [Freshness] has one while it asks the primary.
@@ -135,6 +137,9 @@ type Reader struct {
 	lockout   lockout
 	avoided   avoidedRoutes
 	suspected uint64 // a route
+	// These two are for `readers: auto` (trial.go).
+	writes     Writes
+	chaseUntil time.Time
 
 	current, starting *instance // either may be nil
 	spare             *instance // see [Reader.ExpectNewPrimary]; mostly nil
@@ -204,6 +209,7 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 		r.withhold(version)
 		return
 	}
+	r.noteWrites(version, view)
 	r.setNewest(&point{view: view, version: version, held: held})
 	for _, in := range []*instance{r.current, r.starting} {
 		if in != nil {
@@ -219,6 +225,7 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 
 // withhold notes a version that readers must not see.
 func (r *Reader) withhold(version id.Version) {
+	r.noteWrites(version, nil)
 	switch p := r.newest; {
 	case p == nil || p.version == version:
 	case p.superseded.IsZero():

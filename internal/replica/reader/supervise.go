@@ -64,7 +64,7 @@ func (r *Reader) stopIfIdle(now time.Time) (next time.Time) {
 		return never
 	}
 	timeout := idleTimeout
-	if !in.advances() && r.outdated(in) {
+	if !in.advances() && r.outdated(in) && !in.launcher.Spec.HasAutoReaders() {
 		timeout = outdatedIdleTimeout
 	}
 	// A slow start must not use up the time.

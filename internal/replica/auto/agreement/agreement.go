@@ -1,0 +1,304 @@
+// Package agreement decides when a reader's reply may be used, from how its earlier ones compared with the primary's.
+//
+// The reader was started afresh on committed files that are at least as new as the client's token. So it can be
+// wrong in two ways: it lacks what the primary's app keeps only in memory, and it may have changed its own files.
+// Its reply is used only if it is a success, the read changed no file, and one of these holds:
+//
+//  1. It is what the primary last replied to this caller for this resource, apart from the time of day.
+//  2. It differs from that only in words that differ at every request, such as a form's token. Only the primary can
+//     make one that the primary is sure to accept, so the caller gets a spare: a reply of the primary's, used once.
+//  3. The reader has changed no file at all, it has agreed on several resources of this route and with this caller on
+//     one, and it tells this caller from a stranger.
+//  4. It is what the primary last replied to anybody, and is public.
+//
+// Under the first three, the primary's reply must have come after every write request that the caller's token covers.
+// So what a client has changed in the app's memory, as by a logout, is never missed. The first two then give only
+// what the primary itself has said. The last two are inferences.
+//
+// A [Learner] does no I/O, reads no clock, starts no goroutine and is not safe for concurrent use. Its size is bounded.
+package agreement
+
+import (
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// An agreement lasts for quietTrust, or for busyTrust once anybody's write has committed since.
+	quietTrust, busyTrust = 10 * time.Minute, 30 * time.Second
+	// spareLife bounds the age of the tokens and times in a spare.
+	spareLife = time.Minute
+	// sampleGap is the least time between two samples of one resource, if nothing calls for more.
+	sampleGap = time.Second
+	// routeAgreements is on how many resources of a route the reader must have agreed since it last differed.
+	routeAgreements = 3
+	// After patience comparisons in vain, a resource is left to the primary for a time that doubles up to maxRest.
+	patience, maxRest = 3, time.Minute
+
+	// These bound one generation of each table.
+	maxRecords, maxRoutes, maxSpares = 4096, 512, 32
+)
+
+// Reason says why a read is left to the primary.
+type Reason string
+
+// The reasons. Near is none.
+const (
+	Near         Reason = ""
+	Unproven     Reason = "unproven"
+	Differs      Reason = "differs"
+	Varies       Reason = "varies"
+	ChangesFiles Reason = "changes-files"
+	NotSuccess   Reason = "not-success"
+)
+
+// Moment is what the copy knows as a read arrives.
+type Moment struct {
+	// Now is on any monotonic clock.
+	Now time.Duration
+	// Committed is its version. No write request has ended between LastWrite and that.
+	// LastTraceless is the version of one that changed no file, and so may have changed the app's memory.
+	Committed, LastWrite, LastTraceless id.Version
+}
+
+// Read is a client's request.
+type Read struct {
+	// Route is the same for all resources that differ only in their IDs.
+	Caller, Resource, Route Key
+	// IsStranger says that it has no credentials, and HasID that its route has other resources.
+	IsStranger, HasID bool
+	// Seen is the version of its token.
+	Seen id.Version
+}
+
+// Trial is what a reader has made of a read.
+type Trial struct {
+	Reply
+	Version id.Version
+	// Files stands for all that the reader has changed since it was started, and is zero for nothing.
+	Files uint64
+	// Changed says that files changed during the read, and MadeOnly that they were new and may yet be removed.
+	Changed, MadeOnly bool
+}
+
+// Verdict says what to do with a trial.
+type Verdict[Spare any] struct {
+	Reason Reason
+	// The rest is for [Near]. If Spare is not nil, the client gets that.
+	Spare *Spare
+	// Version covers what the reply shows.
+	Version id.Version
+	// Sample asks for the read to be run at the primary too, and compared.
+	Sample bool
+}
+
+// evidence dates a reply of the primary's.
+type evidence struct {
+	isSet bool
+	// at is when it was asked for, and covers a version that had committed by then.
+	at     time.Duration
+	covers id.Version
+}
+
+func (e evidence) holds(m Moment, r Read) bool {
+	trust := quietTrust
+	if e.covers < m.LastWrite {
+		trust = busyTrust
+	}
+	// The copy knows nothing of the writes that it has yet to get.
+	needed := r.Seen
+	if r.Seen <= m.Committed {
+		needed = min(r.Seen, m.LastWrite)
+	}
+	return e.isSet && e.covers >= needed && m.Now-e.at < trust
+}
+
+// record is the primary's last reply to one caller for one resource.
+type record struct {
+	evidence
+	exact, masked Key
+	noise         noise
+	// isRestless says that a reader has given two different replies with no change to its files between them.
+	isRestless bool
+	// shown is the first version at which the primary gave that reply.
+	shown id.Version
+	// trouble is what was wrong with the reader's reply beside it. That was at readerVersion.
+	trouble       Reason
+	readerVersion id.Version
+
+	sampledAt, restUntil time.Duration
+	failures             int
+}
+
+type spare[Spare any] struct {
+	reply *Spare
+	at    time.Duration
+}
+
+// route is what all callers' comparisons say of one.
+type route struct {
+	agreements int
+	// distrustedUntil follows a reply that differed for no known reason.
+	distrustedUntil time.Duration
+}
+
+// regular is one caller's standing on one route.
+type regular struct {
+	evidence
+	// Once isProbed, isFit says that the reader's replies are steady, and show that it knows the caller.
+	isProbed, isFit bool
+}
+
+// public is a reply that is the same for everybody.
+type public struct {
+	exact            Key
+	shown            id.Version
+	until, sampledAt time.Duration
+	// forStrangers keeps it from callers with credentials.
+	forStrangers bool
+}
+
+type pair struct{ caller, what Key }
+
+// Learner is what one copy has learned under one release. The zero value has learned nothing.
+type Learner[Spare any] struct {
+	records  table[pair, record]
+	spares   table[pair, spare[Spare]]
+	regulars table[pair, regular]
+	routes   table[Key, route]
+	publics  table[Key, public]
+	// shutOut has when the primary last turned each caller away, where the reader did not.
+	shutOut table[Key, time.Duration]
+
+	lastTraceless id.Version
+	waryUntil     time.Duration
+}
+
+// recordOf returns nil unless there is one that holds.
+func (l *Learner[Spare]) recordOf(m Moment, r Read) *record {
+	if rec := l.records.get(pair{r.Caller, r.Resource}); rec != nil && l.holds(rec.evidence, m, r) {
+		return rec
+	}
+	return nil
+}
+
+func (l *Learner[Spare]) holds(e evidence, m Moment, r Read) bool {
+	shutOut := l.shutOut.get(r.Caller)
+	return e.holds(m, r) && (shutOut == nil || e.at >= *shutOut)
+}
+
+// Resting returns why a read is not worth a trial for now, or [Near] if it is.
+func (l *Learner[Spare]) Resting(m Moment, r Read) Reason {
+	if rec := l.records.get(pair{r.Caller, r.Resource}); rec != nil && m.Now < rec.restUntil {
+		return rec.trouble
+	}
+	return Near
+}
+
+// Expects reports whether a trial of the read is likely to be used.
+func (l *Learner[Spare]) Expects(m Moment, r Read) bool {
+	if rec := l.recordOf(m, r); rec != nil {
+		return rec.trouble == Near && (len(rec.noise) == 0 || l.hasSpare(m, r))
+	}
+	return l.publicOf(m, r) != nil || l.isRegular(m, r)
+}
+
+// CouldServe is [Learner.Expects] where no spares are fetched, though they could be.
+func (l *Learner[Spare]) CouldServe(m Moment, r Read) bool {
+	rec := l.recordOf(m, r)
+	couldHaveSpare := rec != nil && (rec.trouble == Near || rec.trouble == Varies) && m.Now-rec.at < spareLife
+	return couldHaveSpare || l.Expects(m, r)
+}
+
+func (l *Learner[Spare]) hasSpare(m Moment, r Read) bool {
+	s := l.spares.get(pair{r.Caller, r.Resource})
+	return s != nil && m.Now-s.at < spareLife
+}
+
+func (l *Learner[Spare]) publicOf(m Moment, r Read) *public {
+	p := l.publics.get(r.Resource)
+	if p == nil || m.Now >= p.until || p.forStrangers && !r.IsStranger || l.shutOut.get(r.Caller) != nil {
+		return nil
+	}
+	return p
+}
+
+// isRegular reports whether the caller's agreements on the route speak for its other resources.
+func (l *Learner[Spare]) isRegular(m Moment, r Read) bool {
+	if m.LastTraceless > l.lastTraceless {
+		l.lastTraceless, l.waryUntil = m.LastTraceless, m.Now+quietTrust
+	}
+	all, own := l.routes.get(r.Route), l.regulars.get(pair{r.Caller, r.Route})
+	if all == nil || own == nil || m.Now < max(l.waryUntil, all.distrustedUntil) {
+		return false
+	}
+	return all.agreements >= routeAgreements && own.isFit && l.holds(own.evidence, m, r)
+}
+
+// Judge decides on a trial. It uses up any spare that it returns.
+func (l *Learner[Spare]) Judge(m Moment, r Read, t *Trial) Verdict[Spare] {
+	switch {
+	case !t.isSuccess():
+		return Verdict[Spare]{Reason: NotSuccess}
+	case t.Changed && !t.MadeOnly:
+		return Verdict[Spare]{Reason: ChangesFiles}
+	}
+	exact, reason := t.exact(), Unproven
+	if rec := l.recordOf(m, r); rec != nil {
+		verdict := l.judgeRepeat(m, r, t, exact, rec)
+		if verdict.Reason != Unproven {
+			return verdict
+		}
+	} else if p := l.publicOf(m, r); p != nil && p.exact == exact {
+		return Verdict[Spare]{Version: t.covering(p.shown), Sample: isDue(m, &p.sampledAt)}
+	}
+	last := l.records.get(pair{r.Caller, r.Resource})
+	hasBeenPlain := last == nil || last.trouble == Near && len(last.noise) == 0
+	if hasBeenPlain && t.Files == 0 && !t.Changed && l.isRegular(m, r) {
+		reason = Near
+	}
+	return Verdict[Spare]{Reason: reason, Version: t.Version, Sample: true}
+}
+
+// judgeRepeat returns [Unproven] if the resource has changed since the record was made.
+func (l *Learner[Spare]) judgeRepeat(m Moment, r Read, t *Trial, exact Key, rec *record) Verdict[Spare] {
+	verdict := Verdict[Spare]{Version: t.covering(rec.shown), Sample: true}
+	switch {
+	case rec.trouble == ChangesFiles:
+		verdict.Reason = ChangesFiles
+	case exact == rec.exact && len(rec.noise) == 0:
+		verdict.Sample = t.Changed || t.Files != 0 || isDue(m, &rec.sampledAt)
+	case t.masked(rec.noise) != rec.masked:
+		verdict.Reason = Differs
+		if t.Version != rec.readerVersion {
+			verdict.Reason = Unproven
+		}
+	case len(rec.noise) == 0 && t.Files == 0:
+	case t.Files != 0 && !rec.isRestless, !l.hasSpare(m, r):
+		// What looks like a clock may be a job's doing, at the reader and at the primary alike.
+		verdict.Reason = Varies
+	default:
+		key := pair{r.Caller, r.Resource}
+		verdict.Spare = l.spares.get(key).reply
+		l.spares.remove(key)
+	}
+	return verdict
+}
+
+// covering returns the version that covers a reply which the primary has given since that version. A reader that has
+// changed its files may have come to that reply by doing what the primary did later.
+func (t *Trial) covering(shown id.Version) id.Version {
+	if t.Files == 0 {
+		return t.Version
+	}
+	return max(t.Version, shown)
+}
+
+func isDue(m Moment, last *time.Duration) bool {
+	if m.Now-*last < sampleGap {
+		return false
+	}
+	*last = m.Now
+	return true
+}
