@@ -1,17 +1,18 @@
 package delta
 
 import (
-	"bytes"
-	"crypto/subtle"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 const (
 	anchorBytes    = 16 // short enough to fit inside a small record
-	minAnchorGap   = 8  // bounds the work on a block that is all marks
 	sketchAnchors  = 6  // looked up for each new block
 	indexedAnchors = 4  // remembered for each block of the state
+
+	// maxMarks of each 64 offsets are considered, which bounds the work on a block that is all marks.
+	maxMarks = 6
 
 	goldenRatio = 0x9e3779b97f4a7c15 // spreads a value's bits upwards
 	everyByte   = 0x0101010101010101
@@ -24,74 +25,69 @@ type anchor struct {
 	offset uint16
 }
 
-// A sketch is the anchors with the largest hashes in a block, largest first.
-// Blocks that share most of their bytes share most of their sketches. A block
-// with little variety has fewer anchors, and zeros in place of the rest.
+// A sketch is the anchor with the largest hash in each quarter of a block, and then the best of the runners-up.
+// Blocks that share most of their bytes share most of their sketches. Going by quarters matters in a log, where
+// a block holds parts of two pages: a page with few records would otherwise leave all the anchors to its neighbour.
+// A block with little variety has fewer anchors, and zeros in place of the rest.
 type sketch [sketchAnchors]anchor
 
 func load(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }
 
-// marks are the values of a mix at which an anchor may begin. Each picks about one offset in 256, and none among
-// zeros. Those after the usual ones are for blocks in which those pick too few.
-var marks = [...]byte{0x9d, 0xb2, 0x4b, 0x08}
+// A candidate for an anchor is its hash, above 16 bits of offset. Zero is none.
+type candidate uint64
 
-const usualMarks = 3
+func (c candidate) sameBytes(other candidate) bool { return (c^other)>>16 == 0 }
 
 func sketchOf(data []byte) (s sketch) {
 	block := (*[BlockSize]byte)(data)
-	var space [BlockSize]byte
-	mixed := mix(&space, block)
-	var best [sketchAnchors]uint64 // from the top: whether the mark is a usual one, a hash, and 16 bits of offset
-	for i := 0; i < len(marks) && (i < usualMarks || best[sketchAnchors-1] == 0); i++ {
-		rank := one(i < usualMarks) << 62
-		for offset := 0; ; offset += minAnchorGap {
-			gap := bytes.IndexByte(mixed[min(offset, len(mixed)):], marks[i])
-			if gap < 0 {
-				break
-			}
-			offset += gap
-			b := block[offset:][:anchorBytes]
-			high, low := bits.Mul64(load(b)^goldenRatio, load(b[8:])^(goldenRatio>>1))
-			if hash := rank | (high^low)<<18>>2 | uint64(offset); hash > best[sketchAnchors-1] {
-				keep(&best, hash)
-			}
+	var m marked
+	m.find(block)
+	var chosen [sketchAnchors]candidate
+	n := 0
+	choose := func(c candidate) bool {
+		isNew := c != 0 && n < len(s) && !slices.ContainsFunc(chosen[:n], c.sameBytes)
+		if isNew {
+			chosen[n], s[n], n = c, anchor{uint32(c>>17) | 1<<keyBits, uint16(c)}, n+1
+		}
+		return isNew
+	}
+	var runnersUp [indexedAnchors]candidate
+	for quarter := range runnersUp {
+		best, second := m.bestIn(block, quarter)
+		if choose(best) || !choose(second) {
+			runnersUp[quarter] = second
 		}
 	}
-	for i, hash := range best {
-		if hash != 0 {
-			s[i] = anchor{uint32(hash>>16) | 1<<keyBits, uint16(hash)}
-		}
+	slices.Sort(runnersUp[:])
+	for _, c := range slices.Backward(runnersUp[:]) {
+		choose(c)
 	}
 	return s
 }
 
-// keep sorts a hash into the best, unless it is there already at another offset.
-func keep(best *[sketchAnchors]uint64, hash uint64) {
-	for _, other := range best {
-		if (other^hash)>>16 == 0 {
-			return
+// bestIn returns the two candidates with the largest hashes in a quarter of a block, which differ in their bytes.
+func (m *marked) bestIn(block *[BlockSize]byte, quarter int) (best, second candidate) {
+	const words = len(m) / indexedAnchors
+	// Most words have one mark or none, so listing the offsets first spares a wrong branch for each.
+	var offsets [words * maxMarks]uint16
+	n := 0
+	for i := quarter * words; i < (quarter+1)*words; i++ {
+		word := m[i]
+		count := min(bits.OnesCount64(word), maxMarks)
+		for j := 0; j < 3 || j < count; j, word = j+1, word&(word-1) {
+			offsets[n+j] = uint16(i*64 + bits.TrailingZeros64(word))
 		}
+		n += count
 	}
-	for i, other := range best {
-		best[i], hash = max(other, hash), min(other, hash)
+	for _, offset := range offsets[:n] {
+		b := block[offset:][:anchorBytes]
+		high, low := bits.Mul64(load(b)^goldenRatio, load(b[8:])^(goldenRatio>>1))
+		c := candidate((high^low|1)<<16 | uint64(offset))
+		loser := min(c, best)
+		if c.sameBytes(best) {
+			loser = 0
+		}
+		best, second = max(c, best), max(loser, second)
 	}
-}
-
-// mix returns a byte for each offset at which an anchor fits, made from three of the bytes there. It is varied even
-// for text, so one value of it marks all kinds of data about as often. The standard library then does most of the
-// work, with vectors, which is several times as fast as any test that Go code could make of each offset.
-func mix(space, block *[BlockSize]byte) []byte {
-	// A word that is shifted by a few bits has seven good bytes, and the next overwrites the eighth.
-	const shift, good = 5, 7
-	for i := 0; i+5*good < BlockSize; i += 5 * good {
-		from, to := (*[5*good + 1]byte)(block[i:]), (*[5*good + 1]byte)(space[i:])
-		binary.LittleEndian.PutUint64(to[:], load(from[:])>>shift)
-		binary.LittleEndian.PutUint64(to[good:], load(from[good:])>>shift)
-		binary.LittleEndian.PutUint64(to[2*good:], load(from[2*good:])>>shift)
-		binary.LittleEndian.PutUint64(to[3*good:], load(from[3*good:])>>shift)
-		binary.LittleEndian.PutUint64(to[4*good:], load(from[4*good:])>>shift)
-	}
-	mixed := space[:BlockSize-anchorBytes]
-	subtle.XORBytes(mixed, mixed, block[3:])
-	return mixed
+	return best, second
 }
