@@ -3,6 +3,7 @@ package patch
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -146,6 +147,20 @@ func TestLargeCuts(t *testing.T) {
 	backup.apply(parts)
 	if len(parts) < 2 || primary.digest() != backup.digest() {
 		t.Errorf("after metadata in %d parts, the copies differ", len(parts))
+	}
+}
+
+func TestOnlyRandomBytesAreSparedCompression(t *testing.T) {
+	body := noise(1, 1<<20)
+	if !looksRandom(body) {
+		t.Error("random bytes would be compressed")
+	}
+	for _, at := range []int{0, 500_000, len(body) - 16<<10} {
+		mixed := bytes.Clone(body)
+		hex.Encode(mixed[at:], body[:8<<10])
+		if looksRandom(mixed) {
+			t.Errorf("bytes with text at %d would not be compressed", at)
+		}
 	}
 }
 
