@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// workerLinger keeps a busy Worker's goroutine, with the stack that it has grown.
-const workerLinger = 2 * time.Second
+// workerLinger keeps a busy Worker's goroutine, with the stack that it has grown. It is busy once it has needed
+// busyStarts goroutines in that time. For a few calls, new goroutines cost less than being woken by the timer.
+const workerLinger, busyStarts = 2 * time.Second, 8
 
 // Worker calls a function, one call at a time, after each time that it is raised.
 // It has a goroutine and a timer only while it is in use: a goroutine that waits
@@ -20,6 +21,8 @@ type Worker struct {
 
 	mu        sync.Mutex
 	running   bool
+	starts    int // since countedAt
+	countedAt time.Time
 	goroutine sync.WaitGroup
 }
 
@@ -34,10 +37,30 @@ func (w *Worker) Raise() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.running && !w.stopped.Load() {
-		w.running = true
-		w.goroutine.Go(w.run)
+		w.start()
 	}
 	Wake(w.wake)
+}
+
+// start needs mu.
+func (w *Worker) start() {
+	if now := time.Now(); now.Sub(w.countedAt) >= workerLinger {
+		w.starts, w.countedAt = 0, now
+	}
+	w.running, w.starts = true, w.starts+1
+	if w.starts >= busyStarts {
+		w.goroutine.Go(w.run)
+	} else {
+		w.goroutine.Go(w.runBriefly)
+	}
+}
+
+func (w *Worker) runBriefly() {
+	for retired := false; !retired && !w.stopped.Load(); retired = w.retire() {
+		if w.raised.Swap(false) {
+			w.do()
+		}
+	}
 }
 
 // Stop returns once no call is running, and none will.

@@ -28,6 +28,24 @@ func TestAWorkerMissesNoRaiseAndLeavesNothingWhenIdle(t *testing.T) {
 	})
 }
 
+// The bubble would report the goroutine, since its clock stops with the test.
+func TestAWorkerThatIsSeldomRaisedDoesNotLinger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int64
+		w := NewWorker(func() { calls.Add(1) })
+		for range 3 * busyStarts { // It lingers after these,
+			w.Raise()
+			synctest.Wait()
+		}
+		time.Sleep(3 * workerLinger)
+		w.Raise() // but not after this.
+		synctest.Wait()
+		if calls.Load() != 3*busyStarts+1 {
+			t.Errorf("%d calls", calls.Load())
+		}
+	})
+}
+
 func TestStopWaitsForTheLastCall(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		var calls atomic.Int64

@@ -72,6 +72,29 @@ func (s *Store) checkpointDue() bool {
 	return s.Stats().CheckpointDue || s.unsavedLogBytes.Load() >= checkpointLogBytes
 }
 
+// awaitCheckpoint returns when one is due, or false if the store closes first. It looks again only after a
+// commit, so one write alone does not have it wake fifty times.
+func (s *Store) awaitCheckpoint() bool {
+	deadline := time.Now().Add(checkpointInterval)
+	timer := time.NewTimer(checkpointInterval)
+	defer timer.Stop()
+	for changed := s.committed.Wait(); !s.checkpointDue(); changed = s.committed.Wait() {
+		if !notify.Sleep(s.ctx, min(checkpointPoll, time.Until(deadline))) {
+			return false
+		} else if !time.Now().Before(deadline) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-timer.C:
+			return true
+		case <-s.ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // keepCheckpointing has no timer while nothing is committed.
 func (s *Store) keepCheckpointing() error {
 	for changed, aged := s.committed.Wait(), time.Now(); ; {
@@ -85,10 +108,8 @@ func (s *Store) keepCheckpointing() error {
 		case <-s.ctx.Done():
 			return nil
 		}
-		for due := time.Now().Add(checkpointInterval); time.Now().Before(due) && !s.checkpointDue(); {
-			if !notify.Sleep(s.ctx, checkpointPoll) {
-				return nil
-			}
+		if !s.awaitCheckpoint() {
+			return nil
 		}
 		if time.Since(aged) >= recentPeriod {
 			aged = time.Now()
