@@ -386,7 +386,13 @@ func (n *node) tidy() {
 	if n.group == nil || n.paused || n.busy || !n.check(n.wal.Reclaim()) {
 		return
 	}
-	if n.member != nil {
+	// Copies are read in some stretches of time and not in others, so that they follow the log in both ways.
+	if n.w.now/(10*time.Second)%2 == 0 {
+		n.step(func(g *group.Group) { g.Read(n.now()) })
+	}
+	if n.group == nil {
+		return
+	} else if n.member != nil {
 		n.member.tidy()
 		return
 	}

@@ -116,7 +116,8 @@ func TestServiceKeepsItsPromises(t *testing.T) {
 
 func TestServiceKeepsItsPromisesWhileBackupsDecodeAhead(t *testing.T) {
 	t.Parallel()
-	explore(t, Config{Speculates: true}, "decoded ahead", "cut of many parts", "unfinished cut", "primary failed", "copied", "handover")
+	explore(t, Config{Speculates: true}, "decoded ahead", "unread copy",
+		"cut of many parts", "unfinished cut", "primary failed", "copied", "handover")
 }
 
 func TestServiceKeepsItsPromisesBesideLongWork(t *testing.T) {

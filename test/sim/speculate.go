@@ -20,6 +20,9 @@ func (n *node) scheduleSpeculation() {
 	if !n.w.Speculates || f.scheduled || n.group == nil { // a task may have ended it
 		return
 	}
+	if n.group.IsUnread() {
+		n.w.Counts["unread copy"]++
+	}
 	from, through := n.group.Uncommitted(f.through)
 	if from > through {
 		return

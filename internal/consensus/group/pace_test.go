@@ -159,3 +159,17 @@ func TestNothingIsLeftWaitingWhenEntriesStop(t *testing.T) {
 	b.write(time.Second, time.Hour)
 	atMost(t, "the far copy's lag for an entry that comes alone", b.slowest["c"], nearRTT+farRTT/2+unreadGap)
 }
+
+func TestNoMessageIsRoutineWhileItCouldCauseOldEntriesToBeRead(t *testing.T) {
+	b := newBusyGroup(t)
+	leader, ackMessage := b.node("a"), encode(&message{body: &ack{}})
+	if !leader.group.IsRoutine(ackMessage) || leader.group.IsRoutine(encode(&message{body: &progress{}})) {
+		t.Error("only the acknowledgement should be routine")
+	}
+	for range 8 { // The window holds the last ones back.
+		leader.step(func(g *Group) { testkit.Check(t, g.Propose(b.now, g.term, make([]byte, routineBytes))) })
+	}
+	if leader.group.IsRoutine(ackMessage) {
+		t.Error("an acknowledgement is routine although it would open the window")
+	}
+}
