@@ -267,6 +267,11 @@ bench-archive: can-run
 bench-hop: can-run
 	$(BENCH) -bench 'Hop$$' -builds '$(BUILDS)' $(BENCHFLAGS)
 
+## bench-commit: what a write costs each of three nodes, and how fast large ones commit, for the programs in BUILDS (2 minutes)
+.PHONY: bench-commit
+bench-commit: can-run
+	$(BENCH) -bench 'Commit$$|LargeWrite$$' -state-mib 256 -third-copy=false -builds '$(BUILDS)' $(BENCHFLAGS)
+
 ## bench-against: the same CPU and the waits, in turn with the program AGAINST, on an 8-core primary (20 minutes, 32 cores, 85 GB of disk)
 bench-against: can-run
 	$(BENCH) -timeout 1h -bench 'Against$$' -home-cores 8 -length 10s -against $(abspath $(AGAINST)) $(BENCHFLAGS)

@@ -84,3 +84,25 @@ func sleepsOf(pid int) (sleeps int) {
 	}
 	return sleeps
 }
+
+// BenchmarkLargeWrite is how fast 1 GiB of new, random files commits, for each program in -builds.
+func BenchmarkLargeWrite(b *testing.B) {
+	const files, fileBytes = 4, 256 * MiB
+	table := NewTable(b)
+	for build := range strings.SplitSeq(*hopBuilds, ",") {
+		b.Run(filepath.Base(build), func(b *testing.B) {
+			service := deployBuildAtHome(b, build, rig.Hostile("blobs"), Seed(b, StateBytes()))
+			c := service.Cluster
+			before := c.Sample()
+			for i := range files {
+				service.Expect("200", homeNode, fmt.Sprintf("POST /blobs/%d?bytes=%d", i, fileBytes), "")
+			}
+			after := c.Sample()
+			cpu := func(node string) float64 { return (after.Nodes[node].CPU - before.Nodes[node].CPU).Seconds() }
+			table.Notef(filepath.Base(build), "%.0f MB/s; seconds of CPU: the primary's node %.1f, the near one %.1f, the app %.1f",
+				files*fileBytes/1e6/after.At.Sub(before.At).Seconds(), cpu(homeNode), cpu(nearNode),
+				(after.Nodes[homeNode].AppCPU - before.Nodes[homeNode].AppCPU).Seconds())
+			service.Verify()
+		})
+	}
+}

@@ -227,7 +227,8 @@ func (w *WAL) flush() {
 	}
 	w.durable += position(len(frame))
 	w.writing, w.sealed = nil, len(frame) == frameHeaderBytes
-	if cap(frame) <= maxPendingBytes {
+	// A flood fills each frame past the limit. Its buffer goes at the seal that follows, and is not grown anew each time.
+	if cap(frame) <= maxPendingBytes || !w.sealed && cap(frame) <= 2*maxPendingBytes {
 		w.idle = frame
 	}
 }
