@@ -245,7 +245,7 @@ func TestCloseEndsCutsAndTheAppsCalls(t *testing.T) {
 }
 
 func BenchmarkCut(b *testing.B) {
-	for _, files := range []int{3, 500} {
+	for _, files := range []int{3, 500, 10_000} {
 		for _, dirty := range []int{0, 3} {
 			b.Run(fmt.Sprintf("open=%d/dirty=%d", files, dirty), func(b *testing.B) {
 				p := startPrimary(b, newVolume(b, volume.Options{}), Options{})
@@ -253,6 +253,9 @@ func BenchmarkCut(b *testing.B) {
 					p.must(create(i, fmt.Sprint(i)), call{Op: "write", Slot: i, Len: 4096})
 				}
 				p.commit()
+				if files >= manyFiles {
+					p.awaitRest()
+				}
 				var spent time.Duration
 				for seed := uint64(0); b.Loop(); seed++ {
 					for slot := range dirty {

@@ -44,7 +44,7 @@
 // Nor does it rest on [Mount.WriteBackEarly], which only sends pages on their way early.
 //
 // With [Options.WriteLog] the passes leave out the files whose writes the kernel logs. logged.go extends the proof
-// to them. strays.go extends it to the writes that leave their pages clean, and then fail.
+// to them, and resting.go to the files that stay open and idle. strays.go extends it to the writes that leave their pages clean, and then fail.
 //
 // # Old answers
 //
@@ -81,7 +81,8 @@
 // # Goroutines
 //
 // A Mount owns the FUSE server's goroutines, one that probes for background writes, one that
-// prefetches directories, two that read and audit any write log, and one that lets go of kept files; Close ends them.
+// prefetches directories, two that read and audit any write log, one that keeps any watch of idle files,
+// and one that lets go of kept files; Close ends them.
 // The process that serves a mount must not make calls
 // on it (package flusher says why), nor change the app's files through the view,
 // which the kernel's caches would not show.

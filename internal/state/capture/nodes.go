@@ -5,10 +5,12 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/driftwell/driftwell/internal/state/capture/dirtied"
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -46,6 +48,7 @@ type node struct {
 	cursor     dirCursor // of a directory
 	calls      lastCalls
 	direct     directCall
+	rest       rest
 }
 
 // handle is an open file or directory.
@@ -60,21 +63,24 @@ type handle struct {
 type nodeTable struct {
 	trackAll    bool // files that are open only for reading matter too, for their locks
 	layersDir   string
-	notesRoutes bool   // it is a live reader's
-	opened      signal // raised when a file is first tracked
-	pinOrphaned signal // raised when a pinned file loses its last name
+	notesRoutes bool                          // it is a live reader's
+	opened      signal                        // raised when a file is first tracked
+	pinOrphaned signal                        // raised when a pinned file loses its last name
+	watch       atomic.Pointer[dirtied.Watch] // see resting.go
 
-	mu         sync.Mutex
-	nodes      map[volume.Inode]*node
-	handles    map[uint64]*handle
-	lastHandle uint64
-	listed     int                     // the entries in all handles
-	tracked    map[volume.Inode]bool   // the files for the flusher; true if they can have dirty pages
-	followed   map[volume.Inode]string // the names of what has led a reader to files that may now be known by other paths, even if the kernel has forgotten it
-	changed    bool                    // tracked has, since takeTracked
-	doubts     doubts
-	untimed    map[volume.Inode]uint32 // the files whose names have changed, each with the thread that has yet to send its times
-	closed     map[volume.Inode]bool   // those that have lost a writable handle since their times were compared
+	mu          sync.Mutex
+	nodes       map[volume.Inode]*node
+	handles     map[uint64]*handle
+	lastHandle  uint64
+	listed      int                     // the entries in all handles
+	tracked     map[volume.Inode]bool   // the files for the flusher; true if they can have dirty pages
+	followed    map[volume.Inode]string // the names of what has led a reader to files that may now be known by other paths, even if the kernel has forgotten it
+	changed     bool                    // tracked has, since takeTracked
+	doubts      doubts
+	untimed     map[volume.Inode]uint32 // the files whose names have changed, each with the thread that has yet to send its times
+	closed      map[volume.Inode]bool   // those that have lost a writable handle since their times were compared
+	resting     map[volume.Inode]bool   // those that are open for writing, and that passes do not flush
+	mostTracked int                     // since tracked was last shrunk
 	// See strays.go for these.
 	writtenThrough map[volume.Inode]bool
 	suspect        map[volume.Inode]byteRange
@@ -94,6 +100,7 @@ func newNodeTable(opts Options) *nodeTable {
 		doubts:      doubts{},
 		untimed:     make(map[volume.Inode]uint32),
 		closed:      make(map[volume.Inode]bool),
+		resting:     make(map[volume.Inode]bool),
 
 		writtenThrough: make(map[volume.Inode]bool),
 		suspect:        make(map[volume.Inode]byteRange),
@@ -151,6 +158,7 @@ func (t *nodeTable) forget(inode volume.Inode, lookups uint64) *node {
 	if n.lookups > 0 {
 		return nil
 	}
+	t.endRest(inode, n)
 	delete(t.nodes, inode)
 	delete(t.closed, inode)
 	delete(t.writtenThrough, inode)
@@ -168,6 +176,7 @@ func (t *nodeTable) forgetAll() (held []volume.Inode) {
 			delete(t.nodes, inode)
 		}
 	}
+	clear(t.resting)
 	return held
 }
 
@@ -289,11 +298,15 @@ func (t *nodeTable) update(inode volume.Inode, change func(*node)) {
 	}
 	change(n)
 	wasWritable, was := t.tracked[inode]
-	writable := n.writers > 0
-	n.syncsWrites = n.syncsWrites && writable
+	if n.writers <= 0 || n.orphan {
+		t.endRest(inode, n)
+	}
+	writable := n.writers > 0 && !n.rest.resting
+	n.syncsWrites = n.syncsWrites && n.writers > 0
 	switch is := n.isFile && !n.orphan && (writable || t.trackAll && n.handles > 0); {
 	case is && (!was || writable != wasWritable):
 		t.tracked[inode], t.changed = writable, true
+		t.mostTracked = max(t.mostTracked, len(t.tracked))
 		t.opened.raise()
 	case was && !is:
 		delete(t.tracked, inode)
@@ -317,7 +330,15 @@ func (t *nodeTable) orphan(inode volume.Inode) {
 func (t *nodeTable) crowded() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.handles) >= maxHandles || len(t.tracked) >= maxTracked
+	return len(t.handles) >= maxHandles || t.countOpen() >= maxTracked
+}
+
+// countOpen counts the files that passes visit, or would if none rested. The caller holds mu.
+func (t *nodeTable) countOpen() int {
+	if t.trackAll {
+		return len(t.tracked)
+	}
+	return len(t.tracked) + len(t.resting)
 }
 
 func (t *nodeTable) open(inode volume.Inode, writable bool) (id uint64) {
@@ -329,6 +350,7 @@ func (t *nodeTable) open(inode volume.Inode, writable bool) (id uint64) {
 		n.handles++
 		if writable {
 			n.writers++
+			t.endRest(inode, n)
 		}
 	})
 	return t.lastHandle
@@ -379,6 +401,9 @@ func (t *nodeTable) takeTracked() (files []flusher.File, changed bool) {
 		return nil, false
 	}
 	t.changed = false
+	if 2*len(t.tracked) <= t.mostTracked {
+		t.tracked, t.mostTracked = shrunk(t.tracked, t.mostTracked), len(t.tracked)
+	}
 	files = make([]flusher.File, 0, len(t.tracked))
 	for inode, writable := range t.tracked {
 		files = append(files, flusher.File{Node: uint64(inode), Writable: writable})
@@ -395,12 +420,13 @@ func (t *nodeTable) relist() {
 
 // hasChanged reports whether takeTracked would list the files.
 func (t *nodeTable) hasChanged() bool {
+	t.wakeDirtied()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.changed
 }
 
-// isWritable reports whether a file has a name, and is open for writing.
+// isWritable reports whether a file has a name, is open for writing, and does not rest.
 func (t *nodeTable) isWritable(inode volume.Inode) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -410,5 +436,5 @@ func (t *nodeTable) isWritable(inode volume.Inode) bool {
 func (t *nodeTable) countTracked() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.tracked)
+	return t.countOpen()
 }

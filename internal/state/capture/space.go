@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -143,7 +145,7 @@ func (t *nodeTable) listWritable() (files []volume.Inode) {
 			files = append(files, inode)
 		}
 	}
-	return files
+	return slices.AppendSeq(files, maps.Keys(t.resting))
 }
 
 // flushed is told that the view has had the writes that had been granted when a pass began.

@@ -103,12 +103,20 @@ func (t *nodeTable) suspectStrays(inode volume.Inode, r byteRange) {
 	t.withNode(inode, func(*node) { t.suspect[inode] = t.suspect[inode].spanning(r) })
 }
 
-// takeWrittenThrough lists the files that can be written through. With prune, it forgets those that are closed.
+// takeWrittenThrough lists the files that can be written through. With prune, it forgets those that are closed or rest.
 func (t *nodeTable) takeWrittenThrough(prune bool) []volume.Inode {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	files := slices.Collect(maps.Keys(t.writtenThrough))
-	maps.DeleteFunc(t.writtenThrough, func(inode volume.Inode, _ bool) bool { return prune && !t.tracked[inode] })
+	for _, inode := range files {
+		if prune && !t.tracked[inode] {
+			delete(t.writtenThrough, inode)
+			if t.resting[inode] {
+				t.nodes[inode].rest.writtenThrough = true
+			}
+		}
+	}
+	t.writtenThrough = shrunk(t.writtenThrough, len(files))
 	return files
 }
 
@@ -142,6 +150,7 @@ func (m *Mount) checkWithdrawals() (none bool, err error) {
 	if !m.server.TakeWithdrawn() {
 		return true, nil
 	}
+	m.fs.nodes.wakeDirtied()
 	for _, inode := range append(files, m.fs.nodes.takeWrittenThrough(false)...) {
 		m.fs.nodes.suspectStrays(inode, byteRange{0, volume.MaxFileBytes})
 	}

@@ -3,6 +3,7 @@ package flusher
 import (
 	"cmp"
 	"errors"
+	"maps"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,6 +47,16 @@ func (s fileSet) track(files []File) {
 		f.tracked, f.writable = true, wanted.Writable
 	}
 	s.closeUnused()
+}
+
+// tracking is track, and returns the set. A map never shrinks, so one that is left with few is made anew.
+func (s fileSet) tracking(files []File) fileSet {
+	before := len(s)
+	s.track(files)
+	if len(s) < ownDescriptors && before > len(s) {
+		return maps.Collect(maps.All(s))
+	}
+	return s
 }
 
 func (s fileSet) closeUnused() {

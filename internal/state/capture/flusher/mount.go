@@ -50,7 +50,7 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 	case opReopenRoot:
 		err = m.reopenRoot()
 	case opTrack:
-		m.files.track(r.files)
+		m.files = m.files.tracking(r.files)
 		fallthrough
 	default:
 		answer, err = m.pass(r)

@@ -85,18 +85,11 @@ const (
 
 type code = asm.Instructions
 
-// copyField copies a field of the kernel's to the stack.
-func copyField(slot int16, size asm.Size, base asm.Register, offset int32) code {
-	return code{
-		asm.Mov.Reg(asm.R3, base), asm.Add.Imm(asm.R3, offset),
-		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, int32(slot)), asm.Mov.Imm(asm.R2, int32(size.Sizeof())),
-		asm.FnProbeReadKernel.Call(),
-	}
-}
+var copyField = bpf.CopyField
 
 // loadField leaves a field of the kernel's in R0.
 func loadField(size asm.Size, base asm.Register, offset int32) code {
-	return append(copyField(scratchSlot, size, base, offset), asm.LoadMem(asm.R0, asm.RFP, scratchSlot, size))
+	return bpf.LoadField(scratchSlot, size, base, offset)
 }
 
 func labelled(label string, c code) code {

@@ -1,0 +1,148 @@
+package capture
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// keepManyOpen has the app open, fill and map so many files that the mount watches them. Slot i has the file "i".
+func (p *primary) keepManyOpen(files int) {
+	p.t.Helper()
+	for i := range files {
+		p.must(create(i, fmt.Sprint(i)), call{Op: "write", Slot: i, Len: 8192, Seed: 1}, call{Op: "mmap", Slot: i})
+	}
+}
+
+func (p *primary) countFlushed() int {
+	p.flushMu.Lock()
+	defer p.flushMu.Unlock()
+	return p.flushed + p.logged
+}
+
+// awaitRest takes cuts until they flush no file.
+func (p *primary) awaitRest() {
+	p.t.Helper()
+	eventually(p.t, "every file rests", func() bool {
+		p.commit()
+		return p.countFlushed() == 0
+	})
+}
+
+func TestACutVisitsOnlyTheOpenFilesThatHaveChanged(t *testing.T) {
+	t.Parallel()
+	const files = 2 * manyFiles
+	changes := map[string][]call{
+		"a write":            {{Op: "write", Offset: 5, Text: "new"}},
+		"an append":          {{Op: "write", Offset: 9000, Text: "new"}},
+		"a store":            {{Op: "store", Offset: 4100, Text: "new"}},
+		"a read and a store": {{Op: "load", Len: 4}, {Op: "store", Text: "new"}},
+		"a truncation":       {{Op: "ftruncate", Len: 8000}},
+		"a hole":             {{Op: "fallocate", Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, Len: 99}},
+		"a failed write":     {{Op: "writeUnreadable"}},
+		"a store, closed":    {{Op: "close"}, {Op: "store", Text: "new"}},
+		"a write, unmapped":  {{Op: "write", Text: "new"}, {Op: "munmap"}, {Op: "close"}},
+	}
+	for _, opts := range []Options{{}, {Locks: true}} {
+		p := startPrimary(t, newVolume(t, volume.Options{}), opts)
+		p.keepManyOpen(files)
+		slot := 0
+		for name, calls := range changes {
+			slot++
+			for range 2 {
+				p.awaitRest()
+				for _, c := range calls {
+					c.Slot = slot
+					p.try(c)
+				}
+				p.commit()
+				// Another process's file may share a flag with one of these.
+				if flushed := p.countFlushed(); flushed > files/2 {
+					t.Errorf("after %s, a cut flushed %d files", name, flushed)
+				}
+				// The cut is read first, since the app's look at a file flushes it.
+				sameTree(t, "the cut after "+name, committedTree(t, p.volume), p.must(call{Op: "tree"}).Tree)
+			}
+		}
+	}
+}
+
+// The app writes a number to two files in turn, and chooses among so many that it nearly always wakes them.
+func TestCutsOfFilesThatWakeAreCrashStates(t *testing.T) {
+	t.Parallel()
+	const pairs, laps = 100, 1000
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.keepManyOpen(2 * pairs)
+	put := func(op string, slot, lap int) { p.must(call{Op: op, Slot: slot, Text: fmt.Sprintf("%08d", lap)}) }
+	for slot := range 2 * pairs {
+		put("write", slot, 0)
+	}
+	p.awaitRest()
+	lapOf := func(slot int) string {
+		data, _ := readFile(p.head, fmt.Sprint(slot))
+		return string(data[:8])
+	}
+	var cutter sync.WaitGroup
+	done := make(chan struct{})
+	defer cutter.Wait()
+	defer close(done)
+	cutter.Go(func() {
+		for last := false; !last && !t.Failed(); {
+			select {
+			case <-done:
+				last = true
+			default:
+			}
+			err := p.Cut(t.Context(), p, func() error {
+				for slot := 0; slot < 2*pairs; slot += 2 {
+					if first, second := lapOf(slot), lapOf(slot+1); first < second || last && first != second {
+						return fmt.Errorf("file %d is at lap %s, and the next at %s", slot, first, second)
+					}
+				}
+				return sealAndCommit(p.volume, p.head)
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	r, ops := newRand(t), []string{"write", "store"}
+	for lap := 1; lap <= laps; lap++ {
+		slot := 2 * r.IntN(pairs)
+		put(ops[r.IntN(2)], slot, lap)
+		// The second file is closed, so only the first can rest.
+		p.must(call{Op: "open", Slot: -1, Path: fmt.Sprint(slot + 1), Flags: os.O_WRONLY})
+		p.must(call{Op: "write", Slot: -1, Text: fmt.Sprintf("%08d", lap)}, call{Op: "close", Slot: -1})
+	}
+}
+
+func TestAWriteToAFileThatRestsIsFoundWithNoCut(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.keepManyOpen(manyFiles)
+	p.awaitRest()
+	p.must(call{Op: "store", Slot: 3, Text: "new"})
+	eventually(t, "the view has the store", func() bool {
+		data, _ := readFile(p.head, "3")
+		return string(data[:3]) == "new"
+	})
+}
+
+func TestAFileThatIsWrittenThroughIsStillSuspectAfterARest(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.keepManyOpen(manyFiles)
+	p.must(call{Op: "chmod", Path: "0", Mode: 0o4644})
+	p.awaitRest()
+	p.commit()
+	p.must(call{Op: "store", Text: "new"})
+	p.fs.nodes.wakeDirtied()
+	if files := p.fs.nodes.takeWrittenThrough(false); len(files) != 1 {
+		t.Errorf("%d files can be written through", len(files))
+	}
+}
