@@ -23,3 +23,5 @@ var pageBytes = int64(os.Getpagesize())
 // pageStart rounds an offset down to the edge of a page, and pageEnd rounds it up.
 func pageStart(offset int64) int64 { return offset / pageBytes * pageBytes }
 func pageEnd(offset int64) int64   { return pageStart(offset + pageBytes - 1) }
+
+func (r byteRange) covers(o byteRange) bool { return o.isEmpty() || r.from <= o.from && o.to <= r.to }

@@ -32,6 +32,7 @@ var opNames = [...]string{
 	17: "statfs", 18: "release", 25: "flush", 27: "opendir", OpReadDir: "readdir", 29: "releasedir", OpSetLk: "setlk",
 	OpSetLkw: "setlkw", opCreate: "create", 42: "batch_forget", OpFallocate: "fallocate", OpReadDirPlus: "readdirplus", 45: "rename2",
 	21: "setxattr", 22: "getxattr", OpListXattr: "listxattr", 24: "removexattr", 51: "tmpfile", OpStatx: "statx",
+	46: "lseek",
 }
 
 type opCounts [len(opNames)]atomic.Uint64
