@@ -268,6 +268,12 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 		n, err := unix.Pread(fd, b, c.Offset)
 		o.Text = checksum(b[:max(n, 0)])
 		return err
+	case "lseek":
+		at, err := unix.Seek(fd, c.Offset, c.Flags)
+		o.Text = fmt.Sprint(at)
+		return err
+	case "getdents":
+		return getDents(fd, c, o)
 	case "ftruncate":
 		return unix.Ftruncate(fd, c.Len)
 	case "fallocate":
@@ -311,6 +317,22 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 		return err
 	}
 	return fmt.Errorf("unknown call %q", c.Op)
+}
+
+// getDents gives the names but for the dots in Text, and the inode of each entry in Stats.
+func getDents(fd int, c call, o *outcome) error {
+	b := make([]byte, c.Len+int64(unsafe.Sizeof(unix.Dirent{})))
+	n, err := unix.Getdents(fd, b[:c.Len])
+	o.Stats = map[string]unix.Stat_t{}
+	for at := 0; at < n; {
+		e := (*unix.Dirent)(unsafe.Pointer(&b[at]))
+		name := unix.ByteSliceToString(b[at+int(unsafe.Offsetof(e.Name)):])
+		o.Stats[name], at = unix.Stat_t{Ino: e.Ino}, at+int(e.Reclen)
+		if name != "." && name != ".." {
+			o.Text += name + " "
+		}
+	}
+	return err
 }
 
 func holdApart(c call, done chan<- error) {

@@ -7,10 +7,12 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	fs.answers.askedAgain(in.Pid)
 	if name == "." || name == ".." {
 		return fs.lookUpByHandle(in, name, out)
 	}
@@ -89,6 +91,10 @@ func keepExtreme(extreme *atomic.Uint64, inode volume.Inode, passes func(known v
 // lookUpByHandle lets the flusher lock or pin a file that the app has yet to open.
 // Nobody else may reach an inode by its number: it could be the ledger's.
 func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if in.NodeId == markerNode && fs.keeper.sent(in) {
+		out.NodeId, out.Attr = markerNode, markerAttr
+		return fuse.OK
+	}
 	allowed := fs.fromFlusher(in) && (fs.opts.Follow || fs.standingBy.Load()) || fs.keeper.mayLookUp(in)
 	if name != "." || !allowed {
 		return fuse.ENOENT
@@ -114,7 +120,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		if err := fs.markIfLayersDir(attr, name, now); err != nil {
 			return err
 		}
-		fs.outdateAttrs(volume.Inode(in.NodeId))
+		fs.noteNewNames(in.Pid, volume.Inode(in.NodeId))
 		fs.noteMade(attr.Inode)
 		defer fs.noteCreation(attr)
 		defer fs.nodes.touch(attr.Inode)
@@ -177,7 +183,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 		if err != nil {
 			return err
 		}
-		fs.outdateAttrs(volume.Inode(in.NodeId))
+		fs.noteNewNames(in.Pid, volume.Inode(in.NodeId))
 		fs.awaitTimes(attr.Inode, in.Pid)
 		defer fs.noteNameChange("linked", attr)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
@@ -203,8 +209,14 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) f
 
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	fromDir, toDir := volume.Inode(in.NodeId), volume.Inode(in.Newdir)
+	for _, dir := range fs.listedAndMoving(in, from, to) {
+		if !fs.server.IsApart(in.Unique) {
+			return fusedev.Again
+		}
+		defer fs.dropListing(dir)
+	}
 	return fs.change(func(now int64) error {
-		defer fs.outdateAttrs(toDir)
+		defer fs.noteNewNames(in.Pid, toDir)
 		defer fs.noteArrival(fromDir, from) // A whiteout or an exchange leaves a file there.
 		defer fs.noteArrival(toDir, to)
 		return fs.displace(in.Pid, fromDir, from, func() error {
@@ -228,7 +240,7 @@ func (fs *fileSystem) displace(thread uint32, dir volume.Inode, name string, op 
 	if err := op(); err != nil {
 		return err
 	}
-	fs.outdateAttrs(dir)
+	fs.noteNewNames(thread, dir)
 	if !attr.IsRegular() { // the kernel keeps a regular file's ctime itself
 		fs.outdateAttrs(attr.Inode)
 	}
@@ -242,46 +254,4 @@ func (fs *fileSystem) displace(thread uint32, dir volume.Inode, name string, op 
 		fs.tampering.noteRemoved(attr.Inode)
 	}
 	return nil
-}
-
-// outdateAttrs must come between a change to a directory and its answer. The kernel then forgets the directory's attributes
-// by itself, but would still accept older ones that are on their way to another thread. After a notification it drops those.
-func (fs *fileSystem) outdateAttrs(inode volume.Inode) {
-	fs.server.InodeNotify(uint64(inode), attributesOnly, 0) // it fails only if the kernel has forgotten the file
-}
-
-func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if fs.keeper.sent(&in.InHeader) {
-		out.Fh = markerHandle
-		return fuse.OK
-	}
-	if !fs.isLayerNode(volume.Inode(in.NodeId)) && !fs.admitsVisitor(&in.InHeader) {
-		return fuse.EACCES
-	}
-	if fs.nodes.crowded() {
-		return errTooManyOpen
-	}
-	out.Fh = fs.nodes.open(volume.Inode(in.NodeId), false)
-	return fs.keepUnlessDisplaced(&in.InHeader, out.Fh)
-}
-
-func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
-	if in.Fh == markerHandle {
-		fs.marker.arrived.raise()
-		return
-	}
-	fs.nodes.release(in.Fh)
-}
-
-func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return fs.readDir(in, out.AddDirEntry)
-}
-
-// ReadDirPlus gives the app names without attributes, as ReadDir does. If it goes
-// on to look them up, they are prefetched, in a way that cannot race with an advance.
-func (fs *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	if fs.fromFlusher(&in.InHeader) {
-		return fs.listOffered(volume.Inode(in.NodeId), out)
-	}
-	return fs.readDir(in, func(e fuse.DirEntry) bool { return out.AddDirLookupEntry(e) != nil })
 }

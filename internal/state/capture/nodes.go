@@ -42,21 +42,21 @@ type node struct {
 	name      string       // and under which name
 	displaced bool         // an advance has taken a name from it since
 
-	touched    bool      // opened, truncated or prefetched, so its pages must not be prefetched
-	staleAttrs bool      // it has been closed since the kernel was last told them
-	pinned     bool      // by the flusher, when the mount was a standby
-	cursor     dirCursor // of a directory
-	calls      lastCalls
-	direct     directCall
-	rest       rest
+	touched      bool      // opened, truncated or prefetched, so its pages must not be prefetched
+	staleAttrs   bool      // it has been closed since the kernel was last told them
+	pinned       bool      // by the flusher, when the mount was a standby
+	cursor       dirCursor // of a directory
+	listings     listings
+	answerUnused bool // see answers.go
+	calls        lastCalls
+	direct       directCall
+	rest         rest
 }
 
 // handle is an open file or directory.
 type handle struct {
 	inode    volume.Inode
 	writable bool
-	entries  []volume.Entry // some of a directory's
-	cursor   listCursor
 }
 
 // nodeTable is what the kernel holds of a mount. It is safe for concurrent use.
@@ -72,7 +72,6 @@ type nodeTable struct {
 	nodes       map[volume.Inode]*node
 	handles     map[uint64]*handle
 	lastHandle  uint64
-	listed      int                     // the entries in all handles
 	tracked     map[volume.Inode]bool   // the files for the flusher; true if they can have dirty pages
 	followed    map[volume.Inode]string // the names of what has led a reader to files that may now be known by other paths, even if the kernel has forgotten it
 	changed     bool                    // tracked has, since takeTracked
@@ -364,7 +363,6 @@ func (t *nodeTable) release(id uint64) {
 		return
 	}
 	delete(t.handles, id)
-	t.listed -= len(h.entries)
 	t.update(h.inode, func(n *node) {
 		n.handles--
 		if h.writable {
@@ -372,16 +370,6 @@ func (t *nodeTable) release(id uint64) {
 			t.closed[h.inode] = true
 		}
 	})
-}
-
-// keepListing gives a directory's handle its entries, unless too many are kept.
-func (t *nodeTable) keepListing(id uint64, entries []volume.Entry) (kept bool) {
-	t.withHandle(id, func(h *handle) {
-		if others := t.listed - len(h.entries); others <= maxListed {
-			h.entries, t.listed, kept = entries, others+len(entries), true
-		}
-	})
-	return kept
 }
 
 // withHandle calls use on a handle that is still open.

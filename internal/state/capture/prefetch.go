@@ -133,7 +133,9 @@ func (fs *fileSystem) nextBatch(dir volume.Inode) (batch []volume.Entry) {
 func (m *Mount) offer(dir volume.Inode, entries []volume.Entry) {
 	m.flushMu.Lock() // which keeps an advance from overtaking the listing
 	defer m.flushMu.Unlock()
+	var offset int64 // A following mount is asked for attributes only at the start.
 	if !m.fs.opts.Follow {
+		offset = offerOffset
 		all, known := m.fs.regularFiles(entries)
 		defer m.fs.keeper.endListing(all)
 		if err := m.fs.keeper.beginListing(all, known); err != nil {
@@ -145,7 +147,7 @@ func (m *Mount) offer(dir volume.Inode, entries []volume.Entry) {
 	p.mu.Lock()
 	p.offered = entries
 	p.mu.Unlock()
-	if err := m.link.List(uint64(dir)); err != nil {
+	if err := m.link.List(uint64(dir), offset); err != nil {
 		m.fs.opts.Logger.Debug("prefetching a directory", "error", err) // the next pass meets whatever is wrong
 	}
 }

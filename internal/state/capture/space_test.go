@@ -400,20 +400,6 @@ func TestACutCoversFilesForWhichTheFlusherHasNoDescriptors(t *testing.T) {
 	}
 }
 
-func TestOpenDirectoriesCannotUseUpTheNodesMemory(t *testing.T) {
-	nodes, listing := newNodeTable(Options{}), make([]volume.Entry, maxListed/4+1)
-	var handles []uint64
-	for kept := true; kept; kept = nodes.keepListing(handles[len(handles)-1], listing) {
-		if handles = append(handles, nodes.open(volume.RootInode, false)); len(handles) > 5 {
-			t.Fatal("there is no end to it")
-		}
-	}
-	nodes.release(handles[0])
-	if !nodes.keepListing(handles[len(handles)-1], listing) {
-		t.Error("closing one made no room")
-	}
-}
-
 // The state keeps reaching its quota. Calls may then be refused, but the mount must last, and copies and backups must have what the app sees.
 func TestRandomCallsAtTheQuotaLoseNothing(t *testing.T) {
 	t.Parallel()

@@ -4,17 +4,22 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // Before Linux 6.16 the kernel writes back a copy of a page, and the page itself counts as clean at once. So to drop
 // pages does not wait for their writeback. The calls that do wait, such as fsync, take the file's lock.
 //
 // The mount therefore waits by itself. The kernel sends background requests in order, and both a writeback and the
-// release of a directory are such requests. So the flusher opens and closes the root, as a marker. Once that release
+// release of a file are such requests. So the flusher opens and closes a file, as a marker. Once that release
 // has arrived, so has every earlier writeback.
 
-// markerHandle is the handle of the root when it is opened as a marker.
-const markerHandle = math.MaxUint64
+// markerNode is that file. It is in no volume, and only the keeper's links can find it.
+const markerNode = math.MaxInt64
+
+var markerAttr = fuse.Attr{Ino: markerNode, Mode: syscall.S_IFREG | 0o444, Nlink: 1}
 
 type marker struct {
 	mu      sync.Mutex // held while one is on its way
@@ -47,5 +52,5 @@ func (k *keeper) sendMarker() error {
 	if k.links == nil {
 		return ErrClosed
 	}
-	return k.links[0].ReopenRoot()
+	return k.links[0].OpenAndClose(markerNode)
 }

@@ -102,3 +102,38 @@ func diffEntries(a, b *entries, visit func(name string, before, after Inode)) {
 	}
 	diffEntries(aRight, bRight, visit)
 }
+
+// Names is a directory's names at one moment. It never changes, and two that are equal have the same names.
+// The zero value has none.
+type Names struct{ root *entries }
+
+// Names returns those of a directory, in constant time.
+func (w *View) Names(dir Inode) (Names, error) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	f, err := w.directory(dir)
+	if err != nil {
+		return Names{}, err
+	}
+	return Names{f.entries}, nil
+}
+
+// MoreThan reports whether there are more than so many. It counts no further.
+func (n Names) MoreThan(count int) bool {
+	return !n.root.walk("", func(string, Inode) bool {
+		count--
+		return count >= 0
+	})
+}
+
+// Since returns the names that have come and gone, each in order. It costs in proportion to the changes.
+func (n Names) Since(earlier Names) (added, removed []string) {
+	diffEntries(earlier.root, n.root, func(name string, before, after Inode) {
+		if before == 0 {
+			added = append(added, name)
+		} else if after == 0 {
+			removed = append(removed, name)
+		}
+	})
+	return added, removed
+}

@@ -144,16 +144,16 @@ func (l *Link) Stat(files []File) error {
 	return err
 }
 
-// List reads the start of a directory again and again, until the server answers with
+// List reads a directory at one offset again and again, until the server answers with
 // no entries. Each time the kernel asks for their attributes too, and caches them.
-func (l *Link) List(dir uint64) error {
-	_, err := l.call(request{op: opList, files: []File{{Node: dir}}})
+func (l *Link) List(dir uint64, offset int64) error {
+	_, err := l.call(request{op: opList, files: []File{{Node: dir}}, spans: []Span{{Offset: offset}}})
 	return err
 }
 
-// ReopenRoot opens and closes the mount's root, so that the kernel queues its release.
-func (l *Link) ReopenRoot() error {
-	_, err := l.call(request{op: opReopenRoot})
+// OpenAndClose has the kernel queue the release of a file.
+func (l *Link) OpenAndClose(node uint64) error {
+	_, err := l.call(request{op: opOpenAndClose, files: []File{{Node: node}}})
 	return err
 }
 

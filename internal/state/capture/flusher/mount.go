@@ -26,7 +26,7 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 	case opLend:
 		err = m.lend(c, r.files[0].Node)
 	case opList:
-		err = m.list(r.files[0].Node)
+		err = m.list(r.files[0].Node, r.spans[0].Offset)
 	case opPrefetch:
 		err = m.prefetch(r.files[0].Node, r.spans)
 	case opPin:
@@ -47,8 +47,8 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 		answer.spans, err = m.resident(r.files[0].Node, r.spans[0])
 	case opPing:
 		err = unix.Fstatfs(m.root, new(unix.Statfs_t))
-	case opReopenRoot:
-		err = m.reopenRoot()
+	case opOpenAndClose:
+		err = m.openAndClose(r.files[0].Node)
 	case opTrack:
 		m.files = m.files.tracking(r.files)
 		fallthrough
@@ -135,7 +135,7 @@ func (m *mount) prefetch(node uint64, spans []Span) error {
 	return nil
 }
 
-func (m *mount) list(dir uint64) error {
+func (m *mount) list(dir uint64, offset int64) error {
 	fd, err := m.open(dir, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return err
@@ -143,17 +143,17 @@ func (m *mount) list(dir uint64) error {
 	defer func() { _ = unix.Close(fd) }()
 	entries := make([]byte, 128<<10) // from Linux 6.16 on, the kernel asks the server for as much
 	for {
-		if n, err := unix.Getdents(fd, entries); n == 0 || err != nil {
+		if _, err := unix.Seek(fd, offset, io.SeekStart); err != nil {
 			return err
 		}
-		if _, err := unix.Seek(fd, 0, io.SeekStart); err != nil {
+		if n, err := unix.Getdents(fd, entries); n == 0 || err != nil {
 			return err
 		}
 	}
 }
 
-func (m *mount) reopenRoot() error {
-	fd, err := unix.Openat(m.root, ".", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+func (m *mount) openAndClose(node uint64) error {
+	fd, err := m.open(node, unix.O_RDONLY)
 	if err != nil {
 		return err
 	}

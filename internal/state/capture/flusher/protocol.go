@@ -33,7 +33,7 @@ const (
 	opCached
 	opCachedAfterLease
 	opTimes
-	opReopenRoot
+	opOpenAndClose
 	opWriteBack
 	opResident
 	opPing

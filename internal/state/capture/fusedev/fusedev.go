@@ -117,7 +117,7 @@ func (d *Device) InodeNotifyStoreCache(node uint64, offset int64, data []byte) f
 func (d *Device) Connected() bool { return d.poll(0, 0) == 0 }
 
 // Idle reports whether, at some instant during the call, the kernel had no request
-// queued and none was being answered, apart from those that wait for a lock or a listing.
+// queued and none was being answered, apart from those that wait for a lock or a large listing.
 //
 // The kernel queues the release of a file before close returns, or else when the last
 // read or write of it is answered. So by then every earlier close has been heard of.
