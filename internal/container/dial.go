@@ -33,13 +33,15 @@ var (
 	privateNode4, privateNode6 = net.ParseIP("172.30.255.253").To4(), net.ParseIP("fd64:7277:656c::3")
 	// RFC 7335 keeps the first for addresses that never leave a host, and RFC 6666 the second for none at all.
 	reservedNode4, reservedNode6 = net.ParseIP("192.0.0.3").To4(), net.ParseIP("100::3")
+	// Licences and node IDs are derived from these, so they are the same at every start. They are locally administered.
+	ownMAC, nowhereMAC = net.HardwareAddr{0x02, 0x64, 0x72, 0x77, 0, 1}, net.HardwareAddr{0x02, 0x64, 0x72, 0x77, 0, 2}
 )
 
 // setUpNetwork gives the calling thread's network an eth0 with a private address, without which some servers will
 // not start. It is one end of a pair, as Docker's is, but the other end is in the same network and leads nowhere.
 func (c *Container) setUpNetwork() error {
-	pair := netlink.NewVeth(netlink.LinkAttrs{Name: "eth0", NumTxQueues: 1, NumRxQueues: 1})
-	pair.PeerName = "nowhere"
+	pair := netlink.NewVeth(netlink.LinkAttrs{Name: "eth0", NumTxQueues: 1, NumRxQueues: 1, HardwareAddr: ownMAC})
+	pair.PeerName, pair.PeerHardwareAddr = "nowhere", nowhereMAC
 	if err := netlink.LinkAdd(pair); err != nil {
 		return fmt.Errorf("add an interface (the kernel needs veth): %w", err)
 	}

@@ -1,8 +1,10 @@
 package container
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,4 +33,20 @@ func TestAReplyOverUDPComesBackThroughTheDetour(t *testing.T) {
 	check(t, err)
 	testkit.Must(server.WriteToUDP(datagram, from))
 	testkit.Must(client.Read(datagram))
+}
+
+func TestEveryStartHasTheSameHardwareAddresses(t *testing.T) {
+	addresses := func() (all []string) {
+		check(t, inNetwork(start(t, probe("echo", ":80")).network, func() error {
+			interfaces, err := net.Interfaces()
+			for _, i := range interfaces {
+				all = append(all, fmt.Sprint(i.Index, i.Name, i.HardwareAddr))
+			}
+			return err
+		}))
+		return all
+	}
+	if first, second := addresses(), addresses(); len(first) < 2 || !slices.Equal(first, second) {
+		t.Errorf("one start has %v, and the next %v", first, second)
+	}
 }
