@@ -6,13 +6,15 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 // Tmpfile answers open(2) with O_TMPFILE.
 //
-// A link can give such a file a name at any moment, and a cut must then have all of its bytes. So cuts flush it from
-// the start, like a file with a name. With O_EXCL the kernel refuses that link, and cuts leave the file out.
+// A link can give such a file a name at any moment, and a cut must then have all of its bytes. So passes flush it from
+// the start, like a file with a name, though the view withholds its bytes until then. With O_EXCL the kernel refuses
+// that link, and passes leave the file out.
 func (fs *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
 	if fs.nodes.crowded() {
 		return errTooManyOpen
@@ -38,6 +40,9 @@ func (fs *fileSystem) makeTmpfile(in *fuse.CreateIn, now int64, out *fuse.EntryO
 	defer fs.view.Release(attr.Inode)
 	if err := fs.enter(attr, dir, fmt.Sprint("#", attr.Inode), out); err != nil { // as /proc shows it
 		return err
+	}
+	if _, isApps := layers.Locate(fs.nodes.path(attr.Inode)); !isApps && fs.isLayerNode(dir) { // An overlay copies up.
+		fs.view.Publish(attr.Inode)
 	}
 	fs.noteMade(attr.Inode)
 	fs.nodes.withNode(attr.Inode, func(n *node) { n.touched, n.bornUnnamed = true, true })

@@ -14,6 +14,8 @@ type draft struct {
 	store *store // nil if the slots are not the draft's to free
 	// listed, if set, is told of each block that a frame gives, whether or not that changes it.
 	listed func(ino Inode, n int64)
+	// withheld has the files of the head's that no version is to have the bytes of.
+	withheld map[Inode]*withheld
 }
 
 func newDraft(base *state, store *store) draft {
@@ -30,13 +32,6 @@ func initialState() *state {
 }
 
 func (d *draft) changed() bool { return d.writtenBytes != d.base.writtenBytes }
-
-// freeze returns the state so far, and goes on with that as the base.
-func (d *draft) freeze() *state {
-	frozen := d.state
-	*d = newDraft(&frozen, d.store)
-	return d.base
-}
 
 // discard frees the draft's own slots. The draft must not be used again.
 func (d *draft) discard() { d.store.freeOnlyIn(&d.state, d.base, d.base) }
@@ -67,9 +62,8 @@ func (d *draft) setMeta(ino Inode, m meta) {
 		d.unreserve(ino, blocksFor(m.size), maxFileBlocks)
 	}
 	d.edit(ino).meta = m
-	d.terms += metaTerm(ino, &m) - metaTerm(ino, &old)
 	d.metaBytes[ino.tree()] += m.cost() - old.cost()
-	d.writtenBytes += m.cost()
+	d.account(ino, metaTerm(ino, &m)-metaTerm(ino, &old), 0, m.cost())
 }
 
 // setEntry makes name lead to ino, or removes it if ino is 0.
@@ -92,8 +86,7 @@ func (d *draft) setBlock(ino Inode, n int64, r ref) {
 		return
 	}
 	f := d.edit(ino)
-	d.trieBytes[ino.tree()] += f.blocks.setAndMeasure(d.owner, uint64(n), r)
-	d.terms += blockTerm(ino, n, r) - blockTerm(ino, n, old)
+	trieBytes := f.blocks.setAndMeasure(d.owner, uint64(n), r)
 
 	grown, written := int64(0), int64(BlockSize)
 	if old.isHole() {
@@ -103,7 +96,7 @@ func (d *draft) setBlock(ino Inode, n int64, r ref) {
 	}
 	f.blockCount += grown
 	d.blockCount[ino.tree()] += grown
-	d.writtenBytes += written
+	d.account(ino, blockTerm(ino, n, r)-blockTerm(ino, n, old), trieBytes, written)
 
 	if d.store != nil && old.slot != 0 && old != d.base.block(ino, n) {
 		d.store.free(old.slot)
@@ -126,6 +119,7 @@ func (d *draft) remove(ino Inode) {
 	d.terms -= metaTerm(ino, &f.meta)
 	d.metaBytes[ino.tree()] -= f.cost()
 	d.files.set(d.owner, uint64(ino), nil)
+	delete(d.withheld, ino)
 	d.fileCount[ino.tree()]--
 	d.writtenBytes += fileBytes
 }

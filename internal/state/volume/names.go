@@ -147,6 +147,7 @@ func (w *View) CreateUnnamed(dir Inode, spec NewFile, now int64) (Attr, error) {
 	m.nlink = 0
 	ino := w.add(dir, m)
 	w.hold(ino)
+	w.withholdIfNameless(ino)
 	return w.draft.file(ino).attr(ino), nil
 }
 
@@ -231,6 +232,7 @@ func (w *View) unlinked(ino Inode, now int64) {
 		}
 	})
 	w.dropIfUnused(ino)
+	w.withholdIfNameless(ino)
 }
 
 // Link gives a file another name.
@@ -265,6 +267,7 @@ func (w *View) link(ino, dir Inode, name string, minLinks uint32, now int64) (At
 	if err := w.checkMetaQuota(dir, entryCost(name, ino)); err != nil {
 		return Attr{}, err
 	}
+	w.draft.publish(ino)
 	w.amend(ino, now, func(m *meta) { m.nlink++ })
 	w.bind(dir, name, ino, now)
 	return w.draft.file(ino).attr(ino), nil

@@ -1,0 +1,31 @@
+package capture
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+func TestATemporaryFileIsInNoCutUntilItIsLinked(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.must(create(0, "unlinked"), call{Op: "unlink", Path: "unlinked"})
+	p.must(call{Op: "open", Slot: 1, Path: ".", Flags: unix.O_TMPFILE | os.O_RDWR | os.O_EXCL, Mode: 0o600})
+	p.must(call{Op: "open", Slot: 2, Path: ".", Flags: unix.O_TMPFILE | os.O_RDWR, Mode: 0o600})
+	data := call{Op: "write", Len: 1 << 20, Seed: 1}
+	for data.Slot = range 3 {
+		p.must(data, call{Op: "fsync", Slot: data.Slot}, call{Op: "evict", Slot: data.Slot})
+		p.commit()
+		if p.must(call{Op: "read", Slot: data.Slot, Len: data.Len}).Text != checksum(data.data()) {
+			t.Errorf("the file in slot %d has lost its bytes", data.Slot)
+		}
+	}
+	if bytes := p.volume.Stats().DataBytes; bytes > 0 {
+		t.Errorf("%d bytes have been committed", bytes)
+	}
+	p.must(call{Op: "write", Slot: 2, Text: "still cached"}, call{Op: "linkSlot", Slot: 2, To: "kept"})
+	p.commit()
+	sameTree(t, "the cut", committedTree(t, p.volume), p.must(call{Op: "tree"}).Tree)
+}
