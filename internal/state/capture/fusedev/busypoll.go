@@ -16,7 +16,7 @@ const (
 	// An app that makes or removes a file waits for some ten answers in a row. So for
 	// namingTime after a name has changed, the next request is expected within namingGap,
 	// which allows for the app's own work between two of them.
-	// The same goes for an app that opens one file, or sets its owner or mode, within missGap of another.
+	// The same goes for an app that visits one file or directory within missGap of another.
 	namingTime, namingGap = 2 * time.Millisecond, 400 * time.Microsecond
 	// Two misses within missGap are a cold cache, and another is expected as soon.
 	missGap = 700 * time.Microsecond
@@ -40,15 +40,23 @@ type busyPoll struct {
 	until, namedAt, missedAt, visitedAt, endedAt atomic.Int64 // since the epoch
 }
 
-// setsAccess reports whether a request is for chown or chmod.
-func setsAccess(request []byte) bool {
+// visits reports whether a request is to find, open or list something, or for chown or chmod.
+func visits(request []byte) bool {
 	const access = fuse.FATTR_UID | fuse.FATTR_GID | fuse.FATTR_MODE
-	return Op(headerOf(request).Opcode) == OpSetAttr && (*fuse.SetAttrIn)(unsafe.Pointer(&request[0])).Valid&access != 0
+	switch Op(headerOf(request).Opcode) {
+	case OpLookup, OpOpen, OpOpenDir, OpReadDir, OpReadDirPlus, opMkdir, opRmdir, opSymlink, opLink, opReadlink:
+		return true
+	case OpGetAttr: // One with a handle may be a write's.
+		return (*fuse.GetAttrIn)(unsafe.Pointer(&request[0])).Flags()&fuse.FUSE_GETATTR_FH == 0
+	case OpSetAttr:
+		return (*fuse.SetAttrIn)(unsafe.Pointer(&request[0])).Valid&access != 0
+	}
+	return false
 }
 
 func (p *busyPoll) answered(request []byte) {
 	now, op := int64(time.Since(epoch)), Op(headerOf(request).Opcode)
-	walking := (op == OpOpen || setsAccess(request)) && now-p.visitedAt.Swap(now) < int64(missGap)
+	walking := visits(request) && now-p.visitedAt.Swap(now) < int64(missGap)
 	if walking || op == opUnlink || op == opRename || op == opCreate {
 		p.namedAt.Store(now)
 	}

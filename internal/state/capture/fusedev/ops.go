@@ -23,6 +23,7 @@ const (
 	OpStatx       Op = 52
 
 	opUnlink, opRename, opRead, opCreate, opInterrupt, opNotifyReply Op = 10, 12, 15, 35, 36, 41
+	opReadlink, opSymlink, opMkdir, opRmdir, opLink                  Op = 5, 6, 9, 11, 13
 )
 
 // opNames lists the kinds that are counted separately. Number 0 stands for all others.
