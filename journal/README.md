@@ -8,6 +8,8 @@ The reviewers and testers that these pages mention were language models that had
 |---|---|
 | [Capture](capture.md) | How do you take a cut that `kill -9` could have left, `mmap` included? |
 | [One account of the disk](disk-account.md) | Who gives way as a disk fills, and who then looks for room? |
+| [Idle and nameless files](idle-files.md) | How can a cut cost only what has changed, with ten thousand files open? |
+| [Ordinary file work](file-work.md) | What do listing, reading and making files cost, what is their floor, and what do public suites find? |
 | [Round trips to the mount](round-trips.md) | Why are apps that open many files slow, and where should the server wait for them? |
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |

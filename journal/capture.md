@@ -146,7 +146,7 @@ Requests for each booking of an app that opens SQLite anew each time, from `drif
 | getattr | 4 | The kernel forgets a directory's attributes when a name in it changes, and a file's at each close. |
 | open, create, lookup, unlink | 2, 1, 1, 1 | One open is mostly the flusher's. An unlinked name is not remembered as absent. |
 
-The reasons are from reading the kernel, and were not traced. Two flushes have gone. The rest is the kernel's own policy under the writeback cache, which no answer of the
+The reasons are from reading the kernel, and were not traced. (The directory's getattrs [were the mount's own doing](file-work.md).) Two flushes have gone. The rest is the kernel's own policy under the writeback cache, which no answer of the
 server's changes. Without `default_permissions` the directory's getattrs would go, but the server would have to check permissions itself, and the mount could not be ID-mapped.
 
 What those round trips cost, and the ways of making them cheaper, are in [the cost of a round trip](round-trips.md).
@@ -159,5 +159,5 @@ its primary has to start again from the last commit.
 
 ## Not supported
 
-Extended attributes ([added later](file-metadata.md)), `O_TMPFILE` and device files. `SEEK_HOLE` sees no holes, though they take no space. atime
+Extended attributes ([added later](file-metadata.md)), `O_TMPFILE` and device files. `SEEK_HOLE` [came later too](file-work.md#what-programs-expect). atime
 changes only when it is set.

@@ -47,8 +47,8 @@ Cuts do not flush a file that has no name. A file from `O_TMPFILE` can get one a
 
 ## What it costs
 
-- A temporary file without `O_EXCL` is replicated while it is open, even if it never gets a name. Before, the open
-  failed, and an app that then made a file and removed it had that replicated only if the kernel wrote it back.
+- A temporary file without `O_EXCL` was replicated while it was open, even if it never got a name. The volume
+  [now withholds its bytes](idle-files.md#files-with-no-name).
 - A copy-up replicates the whole file. A cut within it holds the part that was copied, which no app can see.
 
 No time was measured. `TestEveryCutOfAnOverlaysUpperDirectoryMountsAsAStateThatTheAppHad` takes cuts without pause during
