@@ -34,8 +34,6 @@ while some mount of the node has had 32 files to visit, so a plain database neve
 **What is left of the proof's gap.** The kernel sets a file's mtime a few instructions before it passes the tracepoint. Another
 thread could see that mtime, and a cut lack it. No byte has changed by then, and the next cut has it.
 
-RESULTS
-
 **What it costs elsewhere.** Two system calls for each pass of a mount that watches, and a short program for each page that
 is dirtied anywhere on its machine. A file that wakes is opened again by the flusher, which is one round trip.
 
