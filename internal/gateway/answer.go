@@ -121,13 +121,15 @@ func breakOff(w http.ResponseWriter) {
 func copyAppHeader(to, app http.Header) {
 	all := make([]string, 0, len(app)) // one allocation for most headers
 	for name, values := range app {
-		if name = http.CanonicalHeaderKey(name); !isReserved(name) {
+		name = http.CanonicalHeaderKey(name)
+		if !isReserved(name) && (name == "Connection" || !isHopByHop(name)) {
 			start := len(all)
 			all = append(append(all, to[name]...), values...)
 			to[name] = slices.Clip(all[start:])
 		}
 	}
-	removeHopByHop(to)
+	removeNamed(to, to["Connection"])
+	delete(to, "Connection")
 	if cookies, ok := to["Set-Cookie"]; ok {
 		to["Set-Cookie"] = slices.DeleteFunc(cookies, isOwnCookie)
 	}

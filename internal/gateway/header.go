@@ -26,20 +26,38 @@ func fieldSetter(h http.Header, fields int) func(name, value string) {
 	}
 }
 
-// removeHopByHop deletes the fields that describe one connection and not the
-// message (RFC 9110, section 7.6.1).
-func removeHopByHop(h http.Header) {
-	for _, list := range h["Connection"] {
+// isHopByHop reports whether a field always describes one connection and not the message (RFC 9110, section 7.6.1).
+func isHopByHop(canonicalName string) bool {
+	switch canonicalName {
+	case "Connection", "Keep-Alive", "Proxy-Connection", "Proxy-Authenticate", "Proxy-Authorization",
+		"Te", "Trailer", "Transfer-Encoding", "Upgrade":
+		return true
+	}
+	return false
+}
+
+// removeNamed deletes the fields that the lines of a Connection field name.
+func removeNamed(h http.Header, connection []string) {
+	for _, list := range connection {
 		for name := range strings.SplitSeq(list, ",") {
 			h.Del(strings.TrimSpace(name))
 		}
 	}
-	for _, name := range [...]string{
-		"Connection", "Keep-Alive", "Proxy-Connection", "Proxy-Authenticate", "Proxy-Authorization",
-		"Te", "Trailer", "Transfer-Encoding", "Upgrade",
-	} {
-		delete(h, name)
+}
+
+// endToEnd copies a client's header without its hop-by-hop fields, and with room for the gateway's own.
+func endToEnd(from http.Header) http.Header {
+	const ownFields = 8
+	h, all := make(http.Header, len(from)+ownFields), make([]string, 0, len(from))
+	for name, values := range from {
+		if !isHopByHop(name) {
+			start := len(all)
+			all = append(all, values...)
+			h[name] = slices.Clip(all[start:])
+		}
 	}
+	removeNamed(h, from["Connection"])
+	return h
 }
 
 // isReserved reports whether only Driftwell may set a field.

@@ -55,8 +55,7 @@ func newRequest(svc id.Service, r *http.Request, cfg *Config, write bool) (*exch
 				fmt.Sprintf("Send one Idempotency-Key at most, of up to %d bytes.", maxKeyBytes))
 		}
 	}
-	req.Header = r.Header.Clone()
-	removeHopByHop(req.Header)
+	req.Header = endToEnd(r.Header)
 	removeSessionCookies(req.Header)
 	delete(req.Header, "Expect") // the body is already on its way
 	cfg.Proxies.setForwarded(req.Header, r, cfg.ProxyFields)
