@@ -31,7 +31,13 @@ type Servers struct {
 // Add gives it a server to stop.
 func (s *Servers) Add(server *http.Server) {
 	requests, giveUp := context.WithCancelCause(context.Background())
-	server.BaseContext = func(net.Listener) context.Context { return requests }
+	earlier := server.BaseContext
+	server.BaseContext = func(listener net.Listener) context.Context {
+		if earlier != nil {
+			earlier(listener) // It is [serveLeanly]'s, which has no context of its own.
+		}
+		return requests
+	}
 	s.servers, s.giveUp = append(s.servers, server), append(s.giveUp, giveUp)
 }
 
