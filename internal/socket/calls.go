@@ -15,9 +15,9 @@ func read(fd uintptr, p []byte) (int, syscall.Errno) {
 	return n, errno
 }
 
-func write(fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
+func write(fd uintptr, p []byte) (int, syscall.Errno) {
 	noteWrite()
-	return call(unix.SYS_SENDTO, fd, p, flags|unix.MSG_NOSIGNAL)
+	return call(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
 }
 
 func call(trap, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {

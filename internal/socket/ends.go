@@ -20,10 +20,10 @@ type breakage struct {
 	isLate atomic.Bool
 }
 
-func (b *breakage) write(fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
+func (b *breakage) write(fd uintptr, p []byte) (int, syscall.Errno) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	n, errno := write(fd, p, flags)
+	n, errno := write(fd, p)
 	switch errno {
 	case 0, unix.EAGAIN:
 	case unix.EPIPE: // The other end had finished before it failed, or the failure has been reported already.

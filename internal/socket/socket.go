@@ -39,7 +39,6 @@ type Conn struct {
 	reads, writes transfer
 	broken        breakage
 	hasReadEnd    atomic.Bool
-	sendFlags     atomic.Uintptr
 	onClose       atomic.Pointer[func()]
 	tending       atomic.Pointer[tending]
 }
@@ -75,7 +74,7 @@ func (c *Conn) send(fd uintptr) bool {
 	t := &c.writes
 	for t.errno = 0; t.errno == 0 && t.done < len(t.buf); {
 		var n int
-		n, t.errno = c.broken.write(fd, t.buf[t.done:min(len(t.buf), t.done+maxCallBytes)], c.sendFlags.Load())
+		n, t.errno = c.broken.write(fd, t.buf[t.done:min(len(t.buf), t.done+maxCallBytes)])
 		t.done += n
 	}
 	return t.errno != unix.EAGAIN
@@ -121,19 +120,6 @@ func (c *Conn) Acknowledge() {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // it works without
 	})
 }
-
-// ExpectMore says whether the kernel may keep what is written from now on, to send it together with a later write.
-// It does so for about 200 ms at most.
-func (c *Conn) ExpectMore(expected bool) {
-	if expected {
-		c.sendFlags.Store(unix.MSG_MORE)
-	} else {
-		c.sendFlags.Store(0)
-	}
-}
-
-// Push sends what the kernel has kept because of [Conn.ExpectMore].
-func (c *Conn) Push() { _ = c.tcp.SetNoDelay(true) } // It fails only for a closed connection.
 
 // CloseWrite makes the other end read the end of the stream.
 func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
@@ -202,8 +188,7 @@ func (c *Conn) HasRoom() bool {
 // TryWrite writes as much of text as it can without waiting. A failure is left for [Conn.Write] to report.
 func (c *Conn) TryWrite(text []byte) (written int) {
 	if len(text) > 0 {
-		text = text[:min(len(text), maxCallBytes)]
-		_ = c.raw.Control(func(fd uintptr) { written, _ = c.broken.write(fd, text, 0) })
+		_ = c.raw.Control(func(fd uintptr) { written, _ = c.broken.write(fd, text[:min(len(text), maxCallBytes)]) })
 	}
 	return written
 }

@@ -154,7 +154,7 @@ func (f *frameFilter) beginFrame() error {
 	if err != nil {
 		return err
 	}
-	length, kind := lengthAndKind(f.header[:])
+	length, kind := int(f.header[0])<<16|int(f.header[1])<<8|int(f.header[2]), http2.FrameType(f.header[3])
 	isIgnored := kind > http2.FrameContinuation && kind != http2.FramePriorityUpdate
 	f.unread = f.header[:]
 	switch {

@@ -110,8 +110,6 @@ type countedConn struct {
 	origin      source
 	descriptors int64
 	released    atomic.Bool
-	// mayHold is how many of its next writes may wait for a later one. See [flushLast].
-	mayHold atomic.Int32
 }
 
 // source has a client's bytes, and its address.

@@ -31,7 +31,7 @@ func (l *limiter) serveStream(w http.ResponseWriter, r *http.Request, handler ht
 	_ = r.Body.Close() // or it would be buffered meanwhile
 	// A gRPC call that ends with its head must say so in the same frame.
 	if w.Header()["Grpc-Status"] == nil {
-		flushLast(w, r)
+		_ = control.Flush()
 	}
 }
 
