@@ -19,3 +19,5 @@ A connection now gives TLS's back between frames, and skips large frames that HT
 We first cut every frame into pieces of 4 KiB, which kept all connections at about 33 KiB. An upload then ran at 51, 66 and 141 MiB/s, against 126 to 158, on a very busy machine. That was dropped.
 
 **Its cost.** It relies on two things that Go does not promise: two fields of `tls.Conn`, and net/http's hook for HTTP/2 without TLS. If either goes, connections count double as before, and the test fails. The server now sends its settings only after the client's preface.
+
+**It had never run at a gateway.** A profile of HTTP/2 showed no frame of `lean.go`. The node gave its HTTPS server a base context after the port had put its hook there, which no test of the port did. Both now stay (`TestAServerThatIsAddedAfterItWasLimitedKeepsItsConnectionsLean`).

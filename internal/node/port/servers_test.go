@@ -67,3 +67,18 @@ func TestARequestThatOutlastsAStopIsStillAnswered(t *testing.T) {
 	}
 	_ = answer.Body.Close()
 }
+
+func TestAServerThatIsAddedAfterItWasLimitedKeepsItsConnectionsLean(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if !connOf(r).isLean.Load() {
+			t.Errorf("a connection for %s is not lean", r.Proto)
+		}
+	}))
+	server.Listener, server.EnableHTTP2 = LimitClients(server.Config, server.Listener, ample), true
+	new(Servers).Add(server.Config)
+	server.StartTLS()
+	defer server.Close()
+	answer, err := server.Client().Get(server.URL)
+	check(t, err)
+	check(t, answer.Body.Close())
+}
