@@ -29,6 +29,8 @@ The reviewers and testers that these pages mention were language models that had
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |
 | [A shortcut past net/http's server](shortcut.md) | How much of a request's CPU is the HTTP server's? |
 | [The CPU of a small request](request-path.md) | What do smaller cuts gain after that shortcut, and what remains? |
+| [One thread carries a request](one-goroutine.md) | How does a request avoid waking threads, and how near does that come to HAProxy? |
+| [A connection to the app for one client](one-clients-connection.md) | Without `keep_alive`, whose requests may share a connection? |
 | [Bodies that flow](bodies.md) | How does a body of any size cross an ocean, with the same promises? |
 | [The tail of writes](tail.md) | Why does a write wait 30 to 50 ms at p99, and what shortens that? |
 | [A large state](large.md) | What do a failover and a move cost at 64 GB? |

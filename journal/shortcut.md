@@ -41,4 +41,4 @@ Without `keep_alive`, the second change took the primary's node from 0.87 to 0.8
 |---|---|
 | fasthttp | [Measured earlier](cost.md#what-was-tried). It would be a second parser beside net/http's, which would still serve TLS. |
 | Goroutines that are kept for later attempts | Growing stacks is 1.5 to 2% of a node, which bounds the gain. The gateway would need a way to end them. They were [built afterwards](request-path.md). |
-| The shortcut under TLS | Not built. It sits beneath the server, where the bytes are still encrypted. |
+| The shortcut under TLS | Not built then. It sat beneath the server, where the bytes are still encrypted. It was [built afterwards](one-goroutine.md#heads). |

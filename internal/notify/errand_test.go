@@ -4,8 +4,9 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // The bubble fails the test if a goroutine is left behind.
@@ -13,7 +14,7 @@ func TestTryReturnsWhenItsErrandEndsOrItsPatienceDoes(t *testing.T) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	for _, pool := range []*Pool{nil, {}} {
-		synctest.Test(t, func(t *testing.T) {
+		testkit.Bubble(t, func(t *testing.T) {
 			var callers sync.WaitGroup
 			for caller := range uint64(20) {
 				callers.Go(func() {
