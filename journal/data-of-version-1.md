@@ -5,7 +5,7 @@
 | Case | What is stored | Result |
 |---|---|---|
 | A restored catalog ends a node that version 1 had moved | The node's cache and the catalog agree on the new site, when the upgraded node first registers. | Fixed. |
-| A restored service runs its source's forgotten key again | The first release has the reason `restore`, and the record has no sources. | Fixed, unless the source still runs in the cluster. |
+| A restored service runs its source's forgotten key again | The first release has the reason `restore`, and the record has no sources. | Fixed. |
 | Zeros that reserved room are not charged | Nothing. They are the same bytes as a sparse file's holes. | [Open, with the proof](bugs/imported-zeros-were-not-room.md). |
 | An old record outranks a tombstone without ancestors | The same two records as in a cluster that was restored, where the service is live. | [Open, with the attempt](bugs/hearsay-outranked-a-tombstone.md). |
 | Snapshots of machines record no restarts | Nothing, and the snapshots are out of reach. | Open. |
@@ -24,12 +24,12 @@ Now a leader that finds such a first release notes in the catalog that any earli
 
 **Cost.** One write to the catalog. At such a service, a gateway's key from an older service of another cluster does not run, so that caller must send keys of its own.
 
-**What is left.** A service that runs in the cluster is not counted as a source, since it may pass its keys on, and those must run. Only the salt could tell the two apart, and that was not built again.
+**What is left.** A service that runs in the cluster may be the source, or may pass its keys on, and only the salt could tell the two apart. It now counts as a source, as in the last trial below: a refusal does less harm than a write that runs twice.
 Nothing shows the restore once the history has dropped its first release.
 
 ## Three more attempts
 
-Each was built as a trial, made its open test pass, and was thrown away.
+Each was built as a trial, and made its open test pass. Only the last was kept in the end.
 
 | Case | Trial | What it did besides |
 |---|---|---|

@@ -45,7 +45,7 @@ The simulation was `go test ./test/sim -run TestGroupGoesOnWhile -seed 1000 -see
 The first design cures case 1, but a pause or a partition beside a lost voter then needs `node vouch`. The second needs nobody. It costs every such partition half a minute, against P47, and only puts the loss off.
 
 No design can have both. If b was only paused and a is lost, b and c have the same memory, disks and messages as in case 1, and P47 says that they go on.
-So what is left of case 1 stays open: `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing` is an expected failure, and `TestAPartitionBesideALostVoterNeedsNoOperator` guards the other side.
+Nor is case 1 within f = 1: of the two voters that had the write, one has lost it and the other is out of reach. So it is [a stated limit](../docs/guarantees.md#stable-storage). `TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop` shows what follows, and `TestAPartitionBesideALostVoterNeedsNoOperator` guards the other side.
 
 No real machine was restored. The random simulation restores disks and never memory, so it shows only that the new rules quarantine no sound disk.
 Its checker first excused any restored node that had ever left. It now keeps its own account of syncs (`test/sim/departure.go`), and allows a quarantine only

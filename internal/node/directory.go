@@ -49,8 +49,12 @@ func (d directory) describe(record *catalog.Service) gateway.Service {
 		SourceKeys: record.RestoredFrom.TokenKeys, KeylessSources: record.RestoredFrom.Keyless(), Predecessors: record.Predecessors(),
 		Members: record.Members, Primary: record.Primary, PartedAt: record.RestoredFrom.PartedAt,
 	}
-	if before := record.RestoredFrom.UnlistedBefore; before != 0 { // A service that runs here may pass its keys on, and those must run.
-		svc.MayPrecede = func(incarnation id.Incarnation) bool { return incarnation < before && !d.mirror.InUse(incarnation) }
+	if before := record.RestoredFrom.UnlistedBefore; before != 0 {
+		// A service that runs here may pass its keys on, and those must run, unless it could be the source itself.
+		areLost := record.RestoredFrom.AreLost()
+		svc.MayPrecede = func(incarnation id.Incarnation) bool {
+			return incarnation < before && (areLost || !d.mirror.InUse(incarnation))
+		}
 	}
 	return svc
 }

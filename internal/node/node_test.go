@@ -261,9 +261,6 @@ func TestAServiceThatAnEarlierVersionRestoredInheritsTheKeysOfASourceThatIsGone(
 
 func TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "it would run a forgotten key again") {
-		return
-	}
 	deploy := deployer(t)
 	source, _ := deploy("shop", catalog.Sources{})
 	lost := catalog.Sources{UnlistedBefore: source.ID.Incarnation + 1} // as its leader says after the upgrade

@@ -167,7 +167,8 @@ func TestMembersThatAreToldOfARestoreOfTheirMemoryLoseNothing(t *testing.T) {
 	c.expectNoLeaderWithout(written)
 }
 
-// This is outside the fault model. The write would be lost if a never returned.
+// This is outside the fault model: b and c are just as they would be if b had been paused, and must then go on without
+// an operator. The write would be lost if a never returned.
 func TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop(t *testing.T) {
 	c, written := restoreOneMemory(t, false)
 	second := c.expectASecondHistory(written)
@@ -175,14 +176,6 @@ func TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop(t *testi
 	c.meet()
 	c.node("a").expectStoppedWith(written)
 	second.expectStoppedWith(later)
-}
-
-// b and c are just as they would be if b had been paused, and a lost. They must then go on without an operator.
-func TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing(t *testing.T) {
-	if !testkit.KnownBug(t, "a leader lacks the committed entry") {
-		c, written := restoreOneMemory(t, false)
-		c.expectNoLeaderWithout(written)
-	}
 }
 
 // c has restarted since the snapshot, so its node cannot expose the restore. But its disk has a later configuration.
