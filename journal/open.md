@@ -26,7 +26,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **A restarted catalog gives out no name until most nodes have answered:** `TestARestartedCatalogTakesADeployWhileOneOfTwoNodesIsDown`. [It cannot tell a restart from a restore](bugs/a-catalog-that-is-restored-without-notice.md).
 - **A mirror from before a recovery brings back the record of a service whose tombstone ee1446f wrote without its ancestors:** `TestAnOldRecordDoesNotOutrankATombstoneThatHasLostItsAncestors`.
   The name then gets 503 until it is deleted again. To let such a tombstone win [would stop a service that a restore has brought back](bugs/hearsay-outranked-a-tombstone.md).
-- At a service that 5eba9b2 restored, the forgotten keys of a source that still runs in the cluster can run again, since [they look like those that any service passes on](data-of-version-1.md#the-source): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`.
 
 ### Instances
 
@@ -66,7 +65,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk [returns only if its own log or a replaced copy has the room](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** It cannot catch up with a state that has shrunk.
   A fast writer may still fill a replica's disk while its replacement is being copied. Images, spool and queue [still have fixed reserves](disk-account.md).
-- **A killed write's bytes can vanish:** `TestNothingThatTheAppReadsAfterAKilledWriteVanishes`. [A cure was built, and taken out again](bugs/a-failed-write-stayed-in-the-cache.md#the-proof-was-taken-out-again).
+- **A killed write's bytes can vanish if the kernel sent it through its cache [with no word](bugs/a-failed-write-stayed-in-the-cache.md#open-calls):** `TestAKilledWriteThatGaveNoWordIsNoticed`.
 - **A reader's write that a kill withdraws** is not noticed as tampering. [A primary's is found while it is cached](bugs/a-failed-write-stayed-in-the-cache.md).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
@@ -74,7 +73,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### Nodes and apps
 
 - **A reboot needs every holder of its proof:** `TestARebootOutlivesTheLossOfItsProofsHolder`. [Any cure lets an old disk vote](bugs/a-clean-restart-needed-its-one-holder.md), as does one for [a node that is cut off as it stops](bugs/a-clean-restart-left-no-proof.md#what-remains).
-- **A voter that is restored with its memory can lose a write, if nobody within reach knows of its later self:** `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing`. [Two cures were built, and neither was kept](restored-memory.md).
 - **A write that hangs costs a service its live readers until the app next starts,** as one whose connection the app drops does. If the app never lets go of it, readers are shown nothing for five minutes, and then the app is restarted.
 - **A reaper that the app kills leaves its command to process 1:** `TestNothingOfACommandWhoseReaperIsKilledPassesToTheFirstProcess`. The kernel gives orphans only to a process of their own pid namespace,
   and root in the container can kill any of those. A namespace for each command would hide the app's processes from it.

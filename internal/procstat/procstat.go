@@ -25,6 +25,28 @@ func Exiting(thread int) bool {
 	return err != nil || flags&flagExiting != 0
 }
 
+// Killed reports whether a thread has a fatal signal, has taken one, or is [Exiting].
+func Killed(thread int) bool {
+	const (
+		flagsField, pendingField = 6, 28
+		flagsOfDeath             = 0x4 | 0x400 // the kernel's PF_EXITING and PF_SIGNALED
+	)
+	fields := statFields(thread)
+	if len(fields) <= pendingField {
+		return true
+	}
+	pending, _ := strconv.ParseUint(string(fields[pendingField]), 10, 64) // The kernel turns any into SIGKILL.
+	if pending&(1<<(unix.SIGKILL-1)) != 0 {
+		return true
+	}
+	fields = statFields(thread) // It may have been taking the signal.
+	if len(fields) <= flagsField {
+		return true
+	}
+	flags, err := strconv.ParseUint(string(fields[flagsField]), 10, 64)
+	return err != nil || flags&flagsOfDeath != 0
+}
+
 // restingPlaces matches the kernel's functions in which a frozen thread looks like one that waits for a disk.
 // The freezer of cgroup v1 keeps threads in the first, and leaves those in the others where they are.
 var restingPlaces = regexp.MustCompile(`refrigerator|vfork|kernel_clone|futex|nanosleep|sigtimedwait|unix_stream`)

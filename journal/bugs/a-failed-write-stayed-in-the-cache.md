@@ -58,4 +58,15 @@ beside a second process that keeps reading, with little memory. The mount failed
 an exposed file had lost pages to reclaim. `TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused` met a restart where it allowed none, with seed 11624331079616072637.
 
 Those restarts lose nothing, but the two older tests allow none, and we did not ease them. A cure needs to know that the withdrawn request was a write, or which file it named.
-The killed write's test is an expected failure again. It keeps the stalled mount, so it never skips for lack of a hit.
+
+## Open calls
+
+The withdrawn request says nothing, but its thread has spoken before. A write to a set-ID file first asks to clear the bits, and the rest of a direct write follows a short reply.
+So the mount keeps that thread's call as open, with its length from `/proc`, until its last bytes arrive (`capture/killed.go`). If a cut finds a withdrawn request, and the thread of an open call has been killed, the primary starts again from its last commit.
+A killed reader has no open call, and nor has a writer that dies between its calls (`TestAKillThatLeavesNoStraysRestartsNoPrimary`). That needs no proof about cached pages, which was most of the first cure.
+
+It costs a restart after each such kill, even if the pages are all still cached, and one read in `/proc` for each write to a set-ID file. Neither was timed.
+So the two tests that kill such a writer now allow a restart there, and nowhere else. `TestNothingThatTheAppReadsAfterAKilledWriteVanishes` passes.
+
+**Left, by reading.** Two writes come through the cache with no word before their first request: a direct one that a store races, and one that waits for the file while another call clears its bit.
+The tracepoint `fuse_request_send` would give each request's opcode and number, on the kernels that have it. That was not built.

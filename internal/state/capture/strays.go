@@ -26,7 +26,7 @@ import (
 // missing. Then all of each file that can be written through is suspect. A cut compares the cached pages of a suspect
 // range with the view, and puts those that differ in doubt (see overtaking.go). It takes them rather than drop them,
 // since the app may have read them. A range past the end of its file stays suspect, because strays there come into
-// sight when the file grows. Strays that the kernel drops before the cut are lost, which is a known issue.
+// sight when the file grows. killed.go deals with strays that the kernel may drop first.
 
 // spansAtOnce bounds what the flusher reads in one call.
 const spansAtOnce = 64
@@ -132,9 +132,10 @@ func (t *nodeTable) takeSuspects() (suspects map[volume.Inode]byteRange) {
 // checkWithdrawals ends an empty pass, and reports whether no write that began before the pass can have been withdrawn.
 func (m *Mount) checkWithdrawals() (none bool, err error) {
 	files := m.fs.nodes.takeWrittenThrough(true)
-	if len(files) == 0 {
+	if len(files) == 0 && !m.fs.openCalls.hasAny.Load() {
 		return true, nil
 	}
+	ended := m.fs.openCalls.endedCalls()
 	for _, inode := range files {
 		if m.spared[inode] && err == nil { // The pass has not waited for the end of its call.
 			_, _, err = m.link.Cached(uint64(inode), nil)
@@ -148,9 +149,13 @@ func (m *Mount) checkWithdrawals() (none bool, err error) {
 		return false, m.fs.err()
 	}
 	if !m.server.TakeWithdrawn() {
+		m.fs.openCalls.forget(ended)
 		return true, nil
 	}
 	m.fs.nodes.wakeDirtied()
+	if err := m.failIfAWriteWasKilled(); err != nil {
+		return false, err
+	}
 	for _, inode := range append(files, m.fs.nodes.takeWrittenThrough(false)...) {
 		m.fs.nodes.suspectStrays(inode, byteRange{0, volume.MaxFileBytes})
 	}

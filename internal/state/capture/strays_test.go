@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -68,8 +69,10 @@ func TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused(t *testing.T) {
 			write := call{Op: "write", Offset: r.Int64N(fileBytes), Len: 1 + r.Int64N(9000), Seed: r.Uint64()}
 			p.must(call{Op: "write", Slot: slot, Text: "plain"}, call{Op: "chmod", Path: open.Path, Mode: modes[slot]})
 			p.commitAndCompare()
+			killsWriter := false
 			switch r.IntN(7) {
 			case 0:
+				killsWriter = true // It may have fallen short.
 				open.Flags |= unix.O_DIRECT
 				write.Offset, write.Len = 0, 300<<10
 				p.killAmid(r, open, write)
@@ -81,11 +84,17 @@ func TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused(t *testing.T) {
 				p.must(call{Op: "chmod", Path: "2", Mode: modes[2]})
 				p.try(write)
 			default:
+				killsWriter = true
 				p.killAmid(r, open, write)
 				open.Path = "1" // Its bit is never cleared, so every write to it is sent through.
 				p.killAmid(r, open, write)
 			}
-			p.commitAndCompare()
+			if !killsWriter {
+				p.commitAndCompare()
+			} else if !p.cutAfterKill() {
+				p = p.restart()
+				p.must(create(0, "0"), create(1, "1"), create(2, "2"))
+			}
 			p.must(call{Op: "ftruncate", Slot: 2, Len: fileBytes})
 		}
 	})
@@ -180,6 +189,61 @@ func (p *primary) killInQueue(r *rand.Rand, open, write call) {
 	victim.kill()
 }
 
+// cutAfterKill commits what the app sees and returns true, unless the mount says that it cannot vouch for that.
+func (p *primary) cutAfterKill() (committed bool) {
+	p.t.Helper()
+	err := p.Cut(p.t.Context(), p, func() error { return sealAndCommit(p.volume, p.head) })
+	if errors.Is(err, errKilledWrite) {
+		return false
+	}
+	check(p.t, err)
+	p.commitAndCompare()
+	return true
+}
+
+// restart begins again from the last commit, as a primary does whose mount has failed.
+func (p *primary) restart() *primary {
+	p.kill()
+	check(p.t, p.Close())
+	p.head.Close()
+	p.volume.Rollback()
+	next := startPrimary(p.t, p.volume, p.fs.opts)
+	next.must(call{Op: "become", Flags: 999})
+	return next
+}
+
+func TestAKillThatLeavesNoStraysRestartsNoPrimary(t *testing.T) {
+	t.Parallel()
+	const sizeBytes, kills = 8 << 10, 30
+	p, r := startWithSetIDFile(t, Options{}, 0o2666, sizeBytes), newRand(t)
+	p.must(create(1, "other"), call{Op: "chmod", Path: "other", Mode: 0o666})
+	for range kills {
+		writer := startApp(t, "puppet", p.Dir())
+		writer.must(call{Op: "open", Path: "f", Flags: os.O_RDWR}, call{Op: "become", Flags: 1000})
+		writer.must(call{Op: "write", Len: sizeBytes, Seed: r.Uint64()})
+		writer.kill()
+		p.must(call{Op: "evict"})
+		p.killInQueue(r, call{Op: "open", Path: "other", Flags: os.O_RDWR}, call{Op: "ftruncate", Len: 1})
+		p.commitAndCompare()
+	}
+}
+
+// The kernel sends a direct write through its cache if a store keeps it from dropping a page. This shows that the
+// mount would have no word of that, and does not stage the race.
+func TestAKilledWriteThatGaveNoWordIsNoticed(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "would go unnoticed") {
+		return
+	}
+	const sizeBytes = 16 << 10
+	p := startWithSetIDFile(t, Options{}, 0o666, sizeBytes)
+	p.must(call{Op: "mmap"}, call{Op: "open", Slot: 1, Path: "f", Flags: os.O_RDWR | unix.O_DIRECT})
+	p.must(call{Op: "store", Text: "x"}, call{Op: "writeMany", Slot: 1, Len: sizeBytes, Flags: 1, Seed: 1})
+	if len(p.fs.openCalls.list()) == 0 {
+		t.Error("a kill in the next write would go unnoticed")
+	}
+}
+
 // A client hears from the app only through a cut. So no cut may follow the vanishing of bytes that the app has read.
 func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 	t.Parallel()
@@ -188,12 +252,10 @@ func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 	for how, drop := range map[string][]call{
 		"truncated":      {{Op: "ftruncate", Len: sizeBytes + 1}, {Op: "ftruncate", Len: sizeBytes}},
 		"evicted":        {{Op: "evict"}},
+		"reread":         {{Op: "evict"}, read},
 		"left in memory": nil,
 	} {
 		t.Run(how, func(t *testing.T) {
-			if drop != nil && testkit.KnownBug(t, "bytes that the app has read have vanished") {
-				return
-			}
 			p := startWithSetIDFile(t, withLog(t, Options{}), 0o2666, sizeBytes) // Older kernels keep no strays.
 			for hits, kills := 0, 0; hits < leastHits; kills++ {
 				if kills == maxKills {
@@ -209,8 +271,9 @@ func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 					hits++
 				}
 				p.must(drop...)
-				p.commitAndCompare()
-				if !isSaved() {
+				if !p.cutAfterKill() {
+					p = p.restart()
+				} else if !isSaved() {
 					t.Fatal("bytes that the app has read have vanished")
 				}
 			}
