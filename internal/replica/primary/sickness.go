@@ -47,10 +47,11 @@ func (s *supervisor) whileHealthy(ctx context.Context, current *run) (stop func(
 				continue
 			}
 			failures, wait = failures+1, sickInterval
-			if failures == sickAfter {
+			switch failures {
+			case sickAfter:
 				s.setSickness(errSick)
 				s.report("app-sick", errSick.Error()+"; it is restarted if that lasts")
-			} else if failures == restartAfter {
+			case restartAfter:
 				s.setSickness(nil)
 				s.restartSick(ctx, current)
 				return

@@ -167,7 +167,7 @@ func TestAStartIsNotKilledForItsTimeWhileItChangesFiles(t *testing.T) {
 			r.t.Errorf("it has ended with %v, or says nothing: %+v", r.primary.Err(), r.primary.Stats())
 		}
 		r.primary.AwaitUncutStart(r.t.Context()) // as for the deploy of a correction
-		r.awaitUndoneStart()
+		_ = r.awaitUndoneStart()
 	})
 }
 
