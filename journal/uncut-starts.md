@@ -42,6 +42,12 @@ A hung start that has written anything is now killed after two timeouts, and one
 
 A job's outcome can also cut a start. By reading, it is recorded as the container dies, before the next has written. Deploy jobs finish only in a trial or a first deploy. We changed neither.
 
+## Requests that wait for a slow start
+
+An app that takes 50 s to start gave 503 for 30 s at each failover, wake and deploy. The volume now records the longest start, once that passes ten seconds, so that a successor knows it too.
+For up to one and a half times as long, the primary's refusals say that the wait is worth while, and gateways go on trying (`TestRequestsWaitForAsLongAsTheAppIsKnownToTake`).
+To wait for any start until `start_timeout` would need no record, but the clients of a quick app that hangs would then wait three times as long for their refusal. Connections to ports still wait only 20 s.
+
 ## What it costs
 
 What a start writes is now sent after it, and not beside it, so the first response after a large recovery comes later.

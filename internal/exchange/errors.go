@@ -40,6 +40,9 @@ const (
 	Outdated Code = "outdated"
 )
 
+// StillStarting is the Reason of a [Starting] if the app is known to be slow, and is worth waiting for.
+const StillStarting = "the app is starting, and is known to take long"
+
 // StillAtWork is the Reason of a [StaleKey] if the app may have taken a write with that key, has not answered, and lives.
 const StillAtWork = "the request's ID is older than the ledger remembers, and the app may still be working on it"
 

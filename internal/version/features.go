@@ -30,6 +30,8 @@ var (
 	Layers = Feature{since: 5}
 	// Passages lets a node outside a spec's `sites` pass a TLS connection to a node within them.
 	Passages = Feature{since: 5}
+	// SlowStarts lets a volume record how long its app has taken to start.
+	SlowStarts = Feature{since: 5}
 	// QueueManifests lets a log of queued writes say that its list of services is whole.
 	QueueManifests = Feature{since: 5}
 	// ReadsByBody is a read's `graphql` and `jsonrpc`, without which all its calls would be reads.

@@ -30,7 +30,7 @@ func (c *cluster) sendWith(at *machine, header http.Header, method, path, body s
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return clients.Dial(ctx, addr) }}
 	request := testkit.Must(http.NewRequestWithContext(c.t.Context(), method, "http://"+at.Gateway+path, strings.NewReader(body)))
 	request.Host, request.Header = serviceName, header
-	response, err := (&http.Client{Transport: transport, Timeout: 30 * time.Second}).Do(request)
+	response, err := (&http.Client{Transport: transport, Timeout: 30*time.Second + c.morePatience}).Do(request)
 	if err != nil {
 		return 0, nil, []byte(err.Error())
 	}

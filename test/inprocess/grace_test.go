@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -146,6 +147,36 @@ func TestASaveOutlivesManyStartsThatAreKilledForTheirTime(t *testing.T) {
 	})
 }
 
+// expectAfterASlowFailover loses the primary that has timed the app, and has that many starts of its successor hang.
+func expectAfterASlowFailover(t *testing.T, hungStarts int32, want int) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "readers: none\n")
+		c.spec.Env, c.morePatience = map[string]string{startEnv: "50s"}, time.Minute
+		c.deploy("slow")
+		c.backup.platform.hungStarts.Store(hungStarts)
+		c.powerOff(c.primary)
+		time.Sleep(3 * time.Second) // No attempt is left in doubt.
+		var clients sync.WaitGroup
+		for range 20 {
+			clients.Go(func() {
+				code, text := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"patient"}`)
+				if code != want {
+					t.Errorf("a client gets %d: %s", code, text)
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
+
+func TestRequestsWaitForAsLongAsTheAppIsKnownToTake(t *testing.T) {
+	expectAfterASlowFailover(t, 0, http.StatusCreated)
+}
+
+func TestRequestsStopWaitingForASlowAppThatHangs(t *testing.T) {
+	expectAfterASlowFailover(t, 1, http.StatusServiceUnavailable)
+}
+
 func TestSleepLetsAnAppWithAGraceFinishStarting(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := &polled{cluster: newCluster(t, 1, 3), spec: testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"stop_grace: 5s\nreaders: none\n")))}
@@ -155,7 +186,7 @@ func TestSleepLetsAnAppWithAGraceFinishStarting(t *testing.T) {
 		c.primary = c.machines[c.await("sleep", asleep).Primary.Node[0]-'a']
 		c.backup = c.primary // whose gateway takes the request
 		c.primary.platform.graces.Store(0)
-		c.poll(0) // It wakes the app, and is refused long before that has started.
+		c.poll(0) // It wakes the app.
 		c.await("sleep again", asleep)
 		c.primary.expectStop(t, 0)
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/primary"
-	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
@@ -66,8 +66,9 @@ func (l *Leader) report(kind, message string) {
 
 // judgedLaunch returns how a primary starts its app, which counts as healthy only once judge has passed its start.
 func (l *Leader) judgedLaunch(
-	code release.Release, launcher app.Launcher, mount sandbox.Mount, judge func(capture.Stats) error,
+	code release.Release, launcher app.Launcher, head store.Head, judge func(capture.Stats) error,
 ) func() (primary.App, error) {
+	mount := head.Mount
 	launcher.EarlyExits = new(app.EarlyExits)
 	onOwnData := l.hasData() && !l.cfg.Sandbox.Creating()
 	// The mount's figures show a start only until requests have added to them.
@@ -102,6 +103,7 @@ func (l *Leader) judgedLaunch(
 			err := judge(mount.Stats())
 			if err == nil {
 				noteStart()
+				l.noteSlowStart(head.View, headStart+time.Since(executed))
 			}
 			return err
 		}}, nil

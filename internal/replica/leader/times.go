@@ -9,6 +9,9 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // AppTimes returns how long the app last took to start and to stop under this member's leaders.
@@ -18,6 +21,26 @@ func (m *Memory) AppTimes() status.AppTimes {
 
 // AppTimes is [Memory.AppTimes].
 func (l *Leader) AppTimes() status.AppTimes { return l.cfg.Memory.AppTimes() }
+
+// leastSlowStart is the shortest start that could outlast a gateway's patience, together with a failover.
+const leastSlowStart = 10 * time.Second
+
+// slowestStart returns the longest that the app has taken to start at any member, or zero if it is quick.
+func slowestStart(head *volume.View) (took time.Duration) {
+	_ = systemfile.SlowStart.Load(head, &took) // Most services have no such file.
+	return took
+}
+
+// noteSlowStart keeps that in the volume, where the next primary finds it.
+func (l *Leader) noteSlowStart(head *volume.View, took time.Duration) {
+	if took < leastSlowStart || !l.cfg.Gate.Allows(version.SlowStarts) || took <= slowestStart(head) {
+		return
+	}
+	err := systemfile.SlowStart.Store(head, took)
+	if err != nil {
+		l.cfg.Sandbox.Logger.Info("requests may not wait for all of the app's next start", "error", err)
+	}
+}
 
 // AwaitsFirstStart reports whether the app is starting, has not failed, and has never been timed here.
 func (l *Leader) AwaitsFirstStart() bool {

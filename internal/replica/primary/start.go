@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 )
@@ -68,6 +69,7 @@ func (p *Primary) hasServed() bool {
 // another start_timeout for as long as it was at work in the last.
 func (p *Primary) awaitStart(ctx context.Context, started App) error {
 	defer p.app.setOverdue(nil)
+	defer p.expectStart()()
 	for seen := p.cfg.Mount.Changes(); ; {
 		err := started.WaitHealthy(ctx)
 		if !errors.Is(err, app.ErrNeverHealthy) || !p.hasServed() || ctx.Err() != nil {
@@ -91,6 +93,24 @@ func (p *Primary) awaitStart(ctx context.Context, started App) error {
 			p.cfg.Report("app-slow", err.Error())
 		}
 	}
+}
+
+// expectStart has requests wait for a slow app until the start is over, or has taken half as long again as any before.
+// After a failure it may never end.
+func (p *Primary) expectStart() (over func()) {
+	_, failures, _ := p.app.health()
+	if p.cfg.SlowestStart != nil && failures <= 1 && p.cfg.HungStart == nil {
+		p.app.expectedBy.Store(int64(p.now() + p.cfg.SlowestStart()*3/2))
+	}
+	return func() { p.app.expectedBy.Store(0) }
+}
+
+// whyNoApp returns the reason for refusing a request that has waited for the app.
+func (p *Primary) whyNoApp() error {
+	if p.now() < time.Duration(p.app.expectedBy.Load()) {
+		return errors.New(exchange.StillStarting)
+	}
+	return errStarting
 }
 
 // setOverdue says why a start goes on past its time, if one does, and reports whether one already did.

@@ -116,7 +116,9 @@ type supervisor struct {
 	container App
 	// recovered is the last run that became healthy, if any has.
 	recovered atomic.Pointer[run]
-	jams      jams
+	// expectedBy is when a slow start should be over, on the Primary's clock, or zero.
+	expectedBy atomic.Int64
+	jams       jams
 
 	mu sync.Mutex
 	// At most one of these is set, and neither to a run that is being stopped in order.
