@@ -3,3 +3,76 @@
 **The question for separate machines.** At full size, which stage makes a typical request wait, which makes the slowest 1% wait, and are the machines
 busy or waiting meanwhile? One machine cannot hold five copies of 8 GiB or give twelve nodes their own cores, and it hides what a wake-up costs on a small guest.
 The smallest cluster that answers is the main job's own: twelve machines, one for the clients, and one for the bare container.
+
+## Before the work on speed
+
+One reference day at `session`, at 53a480fd: 8 GiB, 30 minutes, impatient clients, live readers, on virtual machines of 8 cores (AMD EPYC, Linux 7.3, one with 6.18).
+Their hosts have other tenants, and their traffic passes through a tunnel that uses their cores.
+
+```sh
+go test -tags seccomp ./bench -run '^$' -benchtime 1x -timeout 2h -bench MainJob/session -cluster CONFIG -gateways SITE=URL,...
+```
+
+The benchmark prints the stages. Each machine's `/proc/stat`, `/proc/diskstats` and `/proc/net/dev`, and its processes' times, were read every 2 s.
+
+**No promise was broken, but 156,903 of 8.2 million requests got no answer, so the score is infinite.** Two flaws of the run: the cut-off came 107 s late, so its
+failover counts in the tail, and the generator was 8.6 ms late at p99, which voids the waits by the job's own rule. The bare container collapsed too, on a machine that it shared with its clients:
+157,388 requests had no answer, and the generator was 156 ms late. So there is no ratio to it.
+
+### Requests
+
+The limit of a wait is its floor, which is network time, and what no design avoids on these machines: the client's trip to its gateway, at least 2 ms here, 0.6 ms for the bare
+app's read or 0.8 for its write, and 0.4 for a write's sync at the voter. So the limit of the excess is **2.6 ms for a read and 3.2 ms for a write.** The limit of the mean is
+0.12 × 88 ms of network time with ideal placement, and that excess: **13.3 ms.** The day's mean was 692 ms, and 39 ms after its first 325 s.
+
+| Mean, in ms | Excess | Against the limit | Far copy | Sent late | Retrying | Client's trip | Forwarding | Queue | App | Commit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **Reads:** typical (45 to 55%) | 7.4 | 2.8× | 0 | 0.2 | 0 | 3.5 | 2.1 | 0.4 | 1.2 | 0 |
+| 90 to 99% | 73 | | 15 | 2 | 0 | 24 | 15 | 12 | 5 | 1 |
+| The slowest 1% of those answered | 1,687 | | 55 | 154 | **1,107** | 199 | 39 | 75 | 15 | 44 |
+| **Writes:** typical | 24.4 | 7.6× | | 0.3 | 0 | 4.2 | 2.9 | 1.9 | 2.5 | **12.6** |
+| 90 to 99% | 2,100 | | | 21 | **1,782** | 36 | 34 | 127 | 29 | 72 |
+| The slowest 1% of those answered | 21,151 | | | 1 | **20,836** | 11 | 69 | 111 | 50 | 73 |
+
+Commit and forwarding are less their round trips.
+
+### Phases
+
+| | Limit | Half had finished | The last | Why the last was last |
+|---|---|---|---|---|
+| Seven full copies after the deploy | 69 s for 8 GiB at 1 Gbit/s | 101 s | 165 s | Two came from one source, whose host withheld a third of its time. |
+| Writes resume after the power loss | 0.6 s of timeout, and 0.1 for the app | | 1.0 s | The farthest continent's trip |
+| Waits are normal after the power loss | 5 s are allowed | | 30 s | The heir was 78% busy with the backlog and its site's reads. |
+| Waits are normal after the cut-off | | | 20 s | The heir's host withheld 30%. |
+| A move stops writes | one round trip, and the app's start | | 0.37 s | |
+
+### Machines
+
+Percent of each machine's time. "Computing" includes the kernel, and so sending, of which the tunnel alone is about a tenth. "Withheld" is stolen time.
+
+| | Computing | Waiting for the disk | Withheld | Idle | Cores: node; app | Sent, Mbit/s |
+|---|---|---|---|---|---|---|
+| **Europe's peak, 500 to 598 s:** the primary | 60 | 2 | 6 | 33 | 2.4; 1.5 | 72 |
+| the other machine at its site | 9 | 0 | 1 | 90 | 0.4; 0 | 21 |
+| the near copy | 36 | 2 | 10 | 52 | 1.6; 0.8 | 29 |
+| each of three far copies, with 150 to 300 reads a second | 16–19 | 2 | 13–25 | 55–69 | 0.8–1.0; 0.1 | 3–4 |
+| **The collapse, 0 to 35 s:** the primary | 17 | 3 | **70** | 10 | 1.2; 0.5 | 24 |
+| the other machine at its site | 8 | 0 | **1** | **90** | 0.4; 0 | 16 |
+| **40 to 115 s:** the next primary | 42 | 3 | **35** | 20 | 2.0; 0.9 | 56 |
+| **1,100 to 1,116 s:** the primary | 33 | 2 | **52** | 13 | 1.9; 0.6 | 50 |
+| **1,300 to 1,320 s:** the primary | 47 | 2 | **30** | 22 | 2.0; 1.0 | 56 |
+| the other machine at its site | 8 | 0 | **0** | **92** | 0.3; 0 | 21 |
+| **1,547 to 1,580 s:** the primary | 32 | 2 | **51** | 15 | 1.8; 0.8 | 37 |
+| the other machine at its site | 9 | 0 | **5** | **87** | 0.3; 0 | 12 |
+
+Every copy wrote 32 MB/s to its disk at the peak, which kept that busy for a quarter to a third of the time. No link was near its limit, but during a full copy.
+
+### What it says
+
+1. **The typical write waits for its commit:** 12.6 ms beyond the round trip, half of its excess. That is coordination, and not work: the primary was a third idle.
+2. **The tail is a slower machine, every time.** Each spell of refusals had a primary whose host withheld 30 to 70%. Of the slowest 1%, 97% of reads and 99% of writes were due in the first
+   three minutes. The primary needs five of its eight cores at the peak, so it has no room for that.
+3. **Its wait is then a timer's.** The slowest writes spent 98% of their time between attempts.
+4. **Half of the machines do almost nothing.** In three of the four spells the site's other machine was nine tenths idle, on a calm host. Stolen time grows with load, so that overstates what it had to give.
+5. **The deploy chose a machine that was known to limp.** Its node had said so a minute before.
+6. **A far copy takes nearly a core** to follow, whether or not anybody reads there.
