@@ -19,6 +19,8 @@ const (
 	// A writeback that differs from the view is usually just older than the last call, which has dirtied the page again.
 	// That is assumed for a block that the log has written within maxWritebackAge, up to maxExcuses times in a row.
 	maxWritebackAge, maxExcuses = 20 * time.Millisecond, 3
+	// maxWritebackDelay is how long writeback gives way to a prompt cut.
+	maxWritebackDelay = 2 * time.Millisecond
 )
 
 type unconfirmedBlock struct {
@@ -155,11 +157,32 @@ func (l *writeLog) hasTimes(inode volume.Inode, update volume.Update) bool {
 	})
 }
 
+// deferWriteback keeps writeback from reading the log until resumeWriteback, since that would spoil a pass beside an
+// app that is writing. It is only a hint, and lapses if the pass turns out to need the mount.
+func (l *writeLog) deferWriteback() { l.sealed.Store(new(make(chan struct{}))) }
+
+func (l *writeLog) resumeWriteback() {
+	if sealed := l.sealed.Swap(nil); sealed != nil {
+		close(*sealed)
+	}
+}
+
+func (l *writeLog) awaitPromptCut() {
+	if sealed := l.sealed.Load(); sealed != nil {
+		select {
+		case <-*sealed:
+		case <-time.After(maxWritebackDelay):
+			l.resumeWriteback()
+		}
+	}
+}
+
 // judge reads the log, and then sends a file back to passes unless it has what a writeback brings.
 func (l *writeLog) judge(inode volume.Inode, has func(*loggedFile, *dispute) bool) (needless bool) {
 	if !l.on.Load() {
 		return false
 	}
+	l.awaitPromptCut()
 	l.fs.gate.RLock()
 	defer l.fs.gate.RUnlock()
 	l.with(func() {
