@@ -159,8 +159,8 @@ func (p *primary) take(a *attempt, step commit.Step) error {
 	case commit.Run:
 		return p.run(a)
 	case commit.Release:
-		p.checkRelease(a)
 		p.w.service.answered(a)
+		p.checkRelease(a)
 	case commit.Confirm:
 		p.checkRelease(a)
 		p.confirm(a)
