@@ -24,6 +24,8 @@ const (
 	minOpenTime, busyOpenTime = time.Millisecond, 4 * time.Millisecond
 	// While responses leave with prompt cuts it is open for promptOpenTime, or for liveOpenTime with live readers.
 	promptOpenTime, liveOpenTime = 10 * time.Millisecond, 3 * time.Millisecond
+	// Those get their cut after idleOpenTime already, at any moment when no write is running, since that holds none up.
+	idleOpenTime = 1500 * time.Microsecond
 )
 
 // prompter is the part of a [Pipeline] that paces the cuts of a mount with a write log.
@@ -90,6 +92,8 @@ func (p *Pipeline) openTime() time.Duration {
 	case p.isBusy():
 		least = min(busyOpenTime*time.Duration(1+p.backlogCuts), busyInterval)
 	case !p.respondsPromptly():
+	case p.hasLiveReaders && len(p.writing) == 0:
+		least = idleOpenTime
 	case p.hasLiveReaders:
 		least = liveOpenTime
 	default:

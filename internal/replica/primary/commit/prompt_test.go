@@ -139,6 +139,12 @@ func TestWithLiveReadersAResponseLeavesOnlyJustAheadOfAUsualCut(t *testing.T) {
 		revealed   -> 3 of 3`)
 }
 
+func TestLiveReadersGetTheirCutEarlyIfNoWriteIsRunning(t *testing.T) {
+	play(t, "live"+afterASlowCommit+bIsCutPromptly+`
+		finish c
+		finish d   -> record c, record d, seal quietly`)
+}
+
 func TestAWithheldResponseLeavesWithALaterPromptCutThatIsCloseEnough(t *testing.T) {
 	play(t, "live"+afterASlowCommit+bIsCutPromptly+`
 		wait 8ms
