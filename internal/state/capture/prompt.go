@@ -24,13 +24,33 @@ type sparing struct {
 	// sparedTimes is what the kernel said of them in the last pass.
 	sparedTimes []flusher.Times
 	// copied are those of them that are not logged, and copies is what the last pass read of them.
-	copied []flusher.File
-	copies []flusher.Copy
-	// uncopyable is set once the flusher has failed to copy one, until the cut is sealed.
-	uncopyable bool
+	copied  []flusher.File
+	copies  []flusher.Copy
+	copying copying
 	// Of the files that are open for writing, these count those that passes flush, those that are logged, and those
 	// that are neither logged nor copied.
 	flushed, logged, unlogged int
+}
+
+// copying decides when disposable files are flushed after all. A store can tear any copy, so one failure means little.
+type copying struct {
+	// failures counts the passes that have lacked a copy, and cuts those that have been sealed since it reached its limit.
+	failures, cuts int
+}
+
+// After maxCopyFailures in one cut, the files are flushed for uncopiedCuts.
+const maxCopyFailures, uncopiedCuts = 2, 16
+
+func (c *copying) hasFailed() bool { return c.failures >= maxCopyFailures }
+
+// noteCut reports whether it is time to try copies again.
+func (c *copying) noteCut() (retries bool) {
+	c.cuts++
+	hadFailed := c.hasFailed()
+	if !hadFailed || c.cuts >= uncopiedCuts {
+		*c = copying{}
+	}
+	return hadFailed && !c.hasFailed()
 }
 
 // CutPromptly is [Mount.Cut] for a version that no reader will be shown. It needs no pause in the app's logged
@@ -75,7 +95,7 @@ func (m *Mount) listFiles() (changed bool) {
 		return false
 	}
 	files, _ := m.fs.nodes.takeTracked()
-	m.tracked, m.sparing = files, sparing{spared: map[volume.Inode]bool{}, uncopyable: m.uncopyable}
+	m.tracked, m.sparing = files, sparing{spared: map[volume.Inode]bool{}, copying: m.copying}
 	for i, f := range files {
 		inode := volume.Inode(f.Node)
 		switch logged := m.fs.log.isLogged(inode); {
@@ -104,7 +124,7 @@ func (m *Mount) isListStale() bool {
 // and has not been renamed since it was found.
 func (m *Mount) canCopy(f flusher.File) bool {
 	fs, inode := m.fs, volume.Inode(f.Node)
-	if m.uncopyable || fs.full.Load() {
+	if m.copying.hasFailed() || fs.full.Load() {
 		return false
 	}
 	if !fs.log.cannotLog(inode) || !fs.isDisposable(inode) {
@@ -142,7 +162,9 @@ func (m *Mount) storeCopies() error {
 			m.fs.fail(fmt.Errorf("copy %s: %w", m.fs.describe(inode), err))
 		}
 	}
-	m.uncopyable = false
+	if m.copying.noteCut() {
+		m.fs.nodes.relist()
+	}
 	return m.fs.err()
 }
 

@@ -103,6 +103,27 @@ func TestPromptCutsBecomeRareOnlyIfMostOfThemHaveToFlush(t *testing.T) {
 	}
 }
 
+func TestADisposableFileIsCopiedAgainAfterItsCopiesHaveFailed(t *testing.T) {
+	t.Parallel()
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{Disposable: []string{"shm"}})
+	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
+	p.commit()
+	p.flushMu.Lock()
+	p.copying.failures = maxCopyFailures
+	p.flushMu.Unlock()
+	p.commit()
+	if p.CanCutPromptly() {
+		t.Fatal("prompt cuts are offered though the file is flushed")
+	}
+	for range uncopiedCuts {
+		p.must(call{Op: "store", Slot: 1, Text: "new"})
+		p.commitAndCompare()
+	}
+	if !p.CanCutPromptly() {
+		t.Error("the file is still flushed")
+	}
+}
+
 // A response may show them, and leaves with such a cut.
 func TestAPromptCutHasTheTimesThatAFailedWriteMoved(t *testing.T) {
 	t.Parallel()
