@@ -93,7 +93,7 @@ func (s *storm) deploy() {
 	}
 	deployer, began := s.deployer(images.Quaystall), time.Now()
 	s.forEach(s.tenants, atOnce, "deploying", func(t *fleetTenant) (err error) {
-		*t, err = deployer(Quaystall().With(rig.Spec{"name": t.name, "archive": "none"}), t.home)
+		*t, err = deployer(Quaystall().With(rig.Spec{"name": t.name, "archive": "none", "sleep": "10s"}), t.home)
 		return err
 	})
 	s.table.Notef(fmt.Sprint(len(s.tenants), " deploys"), "%.0f s", time.Since(began).Seconds())
@@ -197,6 +197,8 @@ func (s *storm) wake(name string, awake, asleep []int, random *rand.Rand) {
 	s.table.Notef(name+": one alone", "median %.0f ms", finiteMillis(check.NewSpread(alone).P50))
 	s.table.Notef(name+": the others before", "%s", describeWaits(calm))
 	s.table.Notef(name+": the others meanwhile", "%s", describeWaits(beside))
+	s.table.Notef(name+": of those, in the first second", "%s", describeWaits(during(samples, began, began.Add(time.Second))))
+	s.table.Notef(name+": and after it", "%s", describeWaits(during(samples, began.Add(time.Second), ended)))
 	s.table.Notef(name+": the others until those sleep", "%s", describeWaits(during(samples, ended, slept)))
 	s.table.AtMost(name+": the others' p99 rises", "%.1f times", finiteMillis(beside.P99)/finiteMillis(calm.P99), 2)
 	s.table.AtMost(name+": unanswered", "%.0f", float64(wakes.Unanswered+beside.Unanswered), 0)

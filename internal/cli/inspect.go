@@ -102,6 +102,8 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 	}
 	if status.Stopped {
 		summary = append(summary, []string{"App:", "stopped until `driftwell start " + status.Name + "`"})
+	} else if status.Dozing {
+		summary = append(summary, []string{"App:", "dozing until the next request"})
 	} else if status.Asleep && status.Instances == nil {
 		summary = append(summary, []string{"App:", "asleep until the next request"})
 	}

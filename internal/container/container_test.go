@@ -374,3 +374,28 @@ func BenchmarkFreezeAndThaw(b *testing.B) {
 		check(b, errors.Join(c.Freeze(), c.Thaw()))
 	}
 }
+
+func TestADozeOutlastsACutsFreezeAndTheReverse(t *testing.T) {
+	c, count := startCounter(t)
+	isFrozen := func() bool {
+		state, _ := os.ReadFile(filepath.Join(c.cgroup.Dir(""), "cgroup.freeze"))
+		if len(state) == 0 {
+			state, _ = os.ReadFile(filepath.Join(c.cgroup.Dir("freezer"), "freezer.self_freezing"))
+		}
+		return string(state) == "1\n"
+	}
+	heldBytes, err := c.Doze()
+	check(t, errors.Join(err, c.Freeze(), c.Thaw()))
+	if !isFrozen() || c.runtime.limits && heldBytes == 0 {
+		t.Fatalf("after a cut it holds %d bytes, and is frozen: %v", heldBytes, isFrozen())
+	}
+	check(t, errors.Join(c.Freeze(), c.Rouse()))
+	before := count()
+	if !isFrozen() {
+		t.Fatal("it was roused in the middle of a cut")
+	}
+	check(t, c.Thaw())
+	eventually(t, "the app goes on", func() bool { return count() > before })
+	_, err = c.Doze()
+	check(t, errors.Join(err, c.Kill(), c.Rouse()))
+}

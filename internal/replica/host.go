@@ -160,6 +160,7 @@ func (h *Host) keepTime(ctx context.Context) {
 		}
 		h.ShareHeap(members)
 		h.CountNames(members)
+		h.LimitDozing(members)
 		h.ShareDisk(members)
 		h.Flaps.Look(time.Now(), h.Catalog.Nodes(), h.Peers.Alive)
 		if err := h.Logs.Reclaim(h.Unwanted()); err != nil {

@@ -126,6 +126,7 @@ func (s *Spec) read(root value, isNew bool) {
 		"sites":       set(&s.Sites, parseSite),
 		"placement":   scalar(&s.Placement, parsePlacement),
 		"sleep":       scalar(&s.Sleep, parseSleep),
+		"doze":        duration(&s.Sleep),
 		"resources":   s.Resources.read,
 		"limits":      s.Limits.read,
 		"idempotency": s.Idempotency.read,
@@ -183,6 +184,7 @@ func (s *Spec) read(root value, isNew bool) {
 	if instances, ok := given["instances"]; ok {
 		s.readInstances(instances, given)
 	}
+	s.readDoze(given)
 	if isNew {
 		s.checkIntents(valid)
 	}
@@ -195,6 +197,17 @@ func (s *Spec) read(root value, isNew bool) {
 	}
 	if len(s.Sites) > 0 && len(s.Sites) < s.Voters() {
 		given["sites"].failf("f: %d needs %d sites; list more, or lower f", s.F, s.Voters())
+	}
+}
+
+// readDoze leaves instances out, since there are many, and most are used only briefly.
+func (s *Spec) readDoze(given map[string]value) {
+	_, sleeps := given["sleep"]
+	s.Dozes = !sleeps && !s.HasInstances()
+	if doze, ok := given["doze"]; ok && sleeps {
+		doze.failf("`doze` freezes an idle app, and `sleep` stops it; give only one")
+	} else if ok && !s.Dozes {
+		doze.failf("instances do not doze; use `sleep`")
 	}
 }
 

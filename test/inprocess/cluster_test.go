@@ -152,7 +152,11 @@ func (s *storm) lull() {
 }
 
 func runStorm(t *testing.T, seed uint64) (counts map[string]int) {
-	s := &storm{rng: rand.New(rand.NewPCG(seed, 0)), spec: testkit.Must(spec.Parse("market.yaml", []byte(marketSpec)))}
+	return runStormOn(t, seed, testkit.Must(spec.Parse("market.yaml", []byte(marketSpec))))
+}
+
+func runStormOn(t *testing.T, seed uint64, declared spec.Spec) (counts map[string]int) {
+	s := &storm{rng: rand.New(rand.NewPCG(seed, 0)), spec: declared}
 	s.cluster = newCluster(t, seed, 3+s.rng.IntN(2))
 	s.create(s.spec)
 

@@ -241,6 +241,9 @@ type process struct {
 	consumes  bool
 	lostSaves *atomic.Int32
 
+	// roused is set while it dozes, and closed at the end of that.
+	roused atomic.Pointer[chan struct{}]
+
 	broken  bool
 	steady  bool
 	alive   context.Context
@@ -365,7 +368,7 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 
 // Open takes a while before and after its effect, now and then for long enough to be running during a cut.
 func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	if p.alive.Err() != nil {
+	if !p.awaitThaw() {
 		return nil, app.ErrNotSent
 	}
 	if query, polls := strings.CutPrefix(req.URI, pollPath+"?"); polls {
@@ -478,6 +481,9 @@ func (p *process) interrupt() {
 }
 
 func (p *process) Stop(ctx context.Context, grace time.Duration) error {
+	if p.roused.Load() != nil {
+		panic("an app that is frozen was asked to stop")
+	}
 	if p.consumes && !p.loading.Load() {
 		p.markSave('s')
 	}
@@ -538,3 +544,30 @@ func (*process) CheckHTTP2(context.Context, int) error { return app.ErrNoHTTP2 }
 
 // greetingEnv holds a line that the app prints as it starts.
 const greetingEnv = "GREETING"
+
+// Doze implements [leader.DozingApp].
+func (p *process) Doze() (heldBytes int64, _ error) {
+	if !p.roused.CompareAndSwap(nil, new(make(chan struct{}))) {
+		panic("an app was frozen twice")
+	}
+	return dozerBytes, nil
+}
+
+// dozerBytes is the memory that an app holds.
+const dozerBytes = 100 << 20
+
+// Rouse implements [leader.DozingApp].
+func (p *process) Rouse() error {
+	if roused := p.roused.Swap(nil); roused != nil {
+		close(*roused)
+	}
+	return nil
+}
+
+// awaitThaw reports whether the app lives.
+func (p *process) awaitThaw() bool {
+	if roused := p.roused.Load(); roused != nil {
+		notify.Await(p.alive, *roused)
+	}
+	return p.alive.Err() == nil
+}

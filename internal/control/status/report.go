@@ -29,6 +29,8 @@ type MemberStats struct {
 	Version id.Version `json:"version"`
 	// Asleep is set while the member's app is stopped for want of use.
 	Asleep bool `json:"asleep"`
+	// Dozing says that it is only frozen.
+	Dozing bool `json:"dozing,omitempty"`
 
 	StateBytes int64 `json:"state_bytes"`
 	DiskBytes  int64 `json:"disk_bytes"`

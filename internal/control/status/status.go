@@ -75,6 +75,8 @@ type Service struct {
 	ImageDamaged bool `json:"image_damaged,omitempty"`
 	// Asleep is set while the service is idle, and its app is stopped until the next request.
 	Asleep bool `json:"asleep"`
+	// Dozing says that it is only frozen.
+	Dozing bool `json:"dozing,omitempty"`
 	// Stopped is set from `driftwell stop` until the service is started again.
 	Stopped bool `json:"stopped,omitempty"`
 	// Archive is nil unless the service has one, and a primary.
@@ -152,6 +154,7 @@ func (c *Reports) Status() Service {
 	best, f := c.Reports[c.Best], c.Record.Spec.F
 	status := Service{
 		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
+		Dozing:  best.Dozing,
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
 		Connections: best.Connections,
 		Warnings:    best.Warnings, Readers: c.Record.Spec.ReaderKind(),

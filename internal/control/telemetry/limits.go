@@ -75,3 +75,6 @@ func openFiles() (uint64, error) {
 	entries, err := os.ReadDir(dir)
 	return uint64(len(entries)), err
 }
+
+// FreeMemoryBytes returns how much more memory the node can take, or zero if the kernel will not say.
+func FreeMemoryBytes() int64 { return freeOfMachine().MemoryBytes }

@@ -87,6 +87,8 @@ func (l *Leader) judgedLaunch(
 			return nil, err
 		}
 		launcher.Untried = false
+		l.lastApp.Store(&started)
+		l.endDoze() // If the last run has died as it dozed, this one is not frozen.
 		executed, headStart := time.Now(), time.Duration(0)
 		if running, ok := started.(*app.App); ok {
 			headStart = running.HeadStart

@@ -70,7 +70,8 @@ const (
 // the one before may still commit. So unless all of those are known to have been
 // applied, a barrier goes through the log between two primaries.
 type Leader struct {
-	awake bool
+	awake, mayDoze bool
+	doze
 	// stopped is set by Stop, and finished when no further primary is to start.
 	stopped, finished bool
 
@@ -103,15 +104,18 @@ func (l *Leader) nextCommand(now time.Duration) Action {
 	i := slices.IndexFunc(l.queue, func(c *Command) bool { return c.kind != Deploy || l.primary == serving })
 	switch {
 	case l.current != nil || l.stopped:
+	case l.isFrozen && l.mustThaw(now):
+		l.current = &Command{Thaw}
+		return Action{Kind: Thaw}
 	case i >= 0:
 		l.current = l.queue[i]
 		l.queue = slices.Delete(l.queue, i, i+1)
 	case l.failures > maxPrimaryFailures && now >= l.retryAt && !l.finished:
 		l.current, l.failures = &Command{StepDown}, 0
 		return Action{Kind: StepDown, Err: l.failure}
-	case l.primary == serving && !l.awake && now >= l.sleepAt:
-		l.current = &Command{Sleep}
-		return Action{Kind: Sleep}
+	case l.primary == serving && !l.awake && !l.isFrozen && now >= l.sleepAt:
+		l.current = &Command{l.rest(now)}
+		return Action{Kind: l.current.kind}
 	}
 	return Action{}
 }
@@ -119,7 +123,7 @@ func (l *Leader) nextCommand(now time.Duration) Action {
 func (l *Leader) nextForPrimary(now time.Duration) Action {
 	switch {
 	case l.primary == ending || l.primary == serving && l.stopped:
-		l.primary = stopping
+		l.primary, l.doze = stopping, doze{}
 		return Action{Kind: StopPrimary, Clean: l.endedBy == Sleep}
 	case !l.mayProceed() || now < l.retryAt:
 	case l.needBarrier:
@@ -146,6 +150,8 @@ func (l *Leader) Done(now time.Duration, kind Kind, err error) {
 		l.primaryGone(now, err)
 	case kind == ProposeBarrier && err != nil:
 		l.primary, l.retryAt = noPrimary, now+primaryRestartDelay
+	case kind == Doze, kind == Thaw:
+		l.dozeDone(kind, err)
 	case kind == Sleep, kind == StepDown:
 		l.sleepAt = now + sleepRetryDelay
 		l.Finish(l.current, err)
@@ -167,6 +173,8 @@ func (l *Leader) Deadline() time.Duration {
 	switch {
 	case l.mayProceed() && l.needBarrier:
 		return l.retryAt
+	case l.isFrozen && l.current == nil:
+		return l.endsAt
 	case l.primary == serving && !l.awake && l.current == nil:
 		return l.sleepAt
 	}
@@ -177,7 +185,7 @@ func (l *Leader) Deadline() time.Duration {
 func (l *Leader) Starting() bool { return l.primary == starting }
 
 // SetAwake reports whether the member is awake.
-func (l *Leader) SetAwake(awake bool) { l.awake = awake }
+func (l *Leader) SetAwake(awake bool) { l.awake, l.hasDozed = awake, l.hasDozed && !awake }
 
 // PrimaryFailed reports that the running primary has ended by itself.
 func (l *Leader) PrimaryFailed() {

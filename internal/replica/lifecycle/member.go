@@ -233,7 +233,7 @@ func (m *Member) nextForCopy() Action {
 	case m.copy == open && m.term != 0 && m.leaderTerm == 0 && m.cause == nil:
 		m.leaderTerm = m.term
 		return Action{Kind: StartLeader, Term: m.term}
-	case m.copy == open && m.Idle() && m.cause == nil:
+	case m.copy == open && m.Idle() && !m.dozing && m.cause == nil:
 		return Action{Kind: Suspend}
 	}
 	return Action{}

@@ -43,6 +43,7 @@ type activity struct {
 	brief bool
 	// working is set while the member's app is in the middle of a job.
 	working bool
+	dozing  bool
 	// uses counts since the last tick, and earlierUses before it, fading.
 	uses, earlierUses int64
 	usedAt            time.Duration

@@ -115,7 +115,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		return
 	}
 	p := v.primary()
-	r.Asleep = r.Asleep && p == nil
+	_, r.Dozing = v.dozer()
+	r.Asleep = r.Asleep && (p == nil || r.Dozing)
 	if r.Asleep {
 		r.Serving, r.Problem = true, ""
 		return

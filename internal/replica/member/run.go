@@ -318,7 +318,8 @@ func (m *Member) Tick(freeBytes int64) {
 	}
 	unavailable := before.awake && before.run != nil && before.unavailable()
 	now, working := m.node.Clock(), false
-	if p := before.primary(); p != nil && sleepAfter > 0 {
+	_, dozing := before.dozer()
+	if p := before.primary(); p != nil && sleepAfter > 0 && !dozing {
 		var due bool
 		m.step(func() { due = m.life.SleepIsDue(now, sleepAfter) })
 		working = p.Working(due)
@@ -327,6 +328,7 @@ func (m *Member) Tick(freeBytes int64) {
 	}
 	m.step(func() {
 		m.life.SetWorking(working)
+		m.life.SetDozing(dozing)
 		m.life.Tick(now, sleepAfter, unavailable)
 	})
 	v := m.view.Load()
