@@ -375,6 +375,11 @@ bench-pages: example-images
 bench-fleet: can-run
 	$(BENCH) -timeout 3h -bench '^BenchmarkFleet$$' -state-mib 256 $(BENCHFLAGS)
 
+## bench-storm: 500 wakes at once and a restart of all nodes, among 1,000 services; then apps that doze (15 minutes)
+.PHONY: bench-storm
+bench-storm: can-run
+	$(BENCH) -timeout 1h -bench '^Benchmark(Storm|Doze)$$' $(BENCHFLAGS)
+
 ## bench-instances: 4,300 members of instances on each of 4 nodes, then busy markets against one primary (20 minutes)
 .PHONY: bench-instances
 bench-instances: can-run

@@ -112,6 +112,9 @@ The reviewers and testers that these pages mention were language models that had
 | [HTTPS and DNS](https-and-dns.md) | How does every site get a certificate, and every client a site? |
 | [Following the guide](operating.md) | What happened on four machines with systemd? |
 | [Quick deploys, and bursts of them](quick-deploys.md) | Which of a first deploy's round trips does it need, and what keeps a thousand from starving the nodes? |
+| [Storms](storms.md) | How do 500 wakes, or a restart of all nodes, leave the services in use alone? |
+| [Dozing](dozing.md) | How does an idle app answer at once, however slowly it starts? |
+| [Seventy nodes on one kernel](many-nodes.md) | How do the kernel's programs tell a killing, with no place on a tracepoint? |
 | [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Stock kernels](stock-kernels.md) | What differs on the kernels that users have, and how does a node find out? |

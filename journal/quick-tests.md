@@ -72,7 +72,7 @@ That is 15.6 minutes of all 32 cores, before any build. The run took 22 min 12 s
 - Reserving twice a job's mean use would, by the recorded costs, take 22.5 minutes by itself. The recorded run had in effect reserved about 1.75 times, so the factor is now 1.6.
 
 **The next limit is nodes.** A tracepoint takes 64 programs, so the pool runs at most 58 nodes at once, and the recorded node-seconds come to 15.3 minutes at that. Nodes on one machine could share
-one set of those programs, which 70 sites on one machine will need too.
+one set of those programs, which 70 sites on one machine will need too. [That limit is gone](many-nodes.md).
 
 **One limit changed.** The in-process tests end a child process whose virtual clock has stopped. At idle priority one sound test took 297 s of the 300 s allowed, and on a crowded machine it ran out of them.
 That watchdog now allows 15 minutes. No virtual time, seed or load changed.
