@@ -399,3 +399,28 @@ func TestADozeOutlastsACutsFreezeAndTheReverse(t *testing.T) {
 	_, err = c.Doze()
 	check(t, errors.Join(err, c.Kill(), c.Rouse()))
 }
+
+func TestAStartGivesWayOnlyUntilItEnds(t *testing.T) {
+	var isHeeded bool
+	check(t, givingWay(func() error {
+		isHeeded = !setSlice(0, startSlice, func(now time.Duration) bool { return !isStarting(now) })
+		return nil
+	}))
+	c, _ := startCounter(t)
+	countStarting := func(threads []int) (starting int) {
+		for _, thread := range threads {
+			if attr, err := unix.SchedGetAttr(thread, 0); err == nil && isStarting(time.Duration(attr.Runtime)) {
+				starting++
+			}
+		}
+		return starting
+	}
+	own, _ := unix.SchedGetAttr(0, 0)
+	if isHeeded && own.Policy == unix.SCHED_NORMAL && countStarting(testkit.Must(c.cgroup.Threads())) == 0 {
+		t.Error("no thread of a starting app has a long slice")
+	}
+	c.EndStart()
+	if left := countStarting(testkit.Must(c.cgroup.Threads())); left > 0 {
+		t.Errorf("%d threads of an app that is ready still have a long slice", left)
+	}
+}

@@ -213,7 +213,7 @@ func (rt *Runtime) Create(config Config) (*Container, error) {
 	}
 	defer rt.starting.Done()
 	c.releaseImage = releaseImage
-	if err = c.createAll(); err == nil {
+	if err = givingWay(c.createAll); err == nil {
 		err = rt.tenants.confine(c)
 	}
 	if err != nil {

@@ -267,6 +267,7 @@ func (a *App) waitHealthy(ctx context.Context) error {
 			err = a.probePorts(ctx)
 		}
 		if err == nil {
+			a.EndStart()
 			a.beginWork()
 			a.healthy.Store(true)
 			return nil
