@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -40,7 +39,7 @@ func (m *machine) work(alone time.Duration, note func(demand float64)) {
 func TestACrowdFillsTheIdleProcessorsAndNoMore(t *testing.T) {
 	rng := testkit.NewRand(t)
 	for range 40 {
-		synctest.Test(t, func(t *testing.T) {
+		testkit.Bubble(t, func(t *testing.T) {
 			const jobs, alone = 300, 200 * time.Millisecond
 			m := &machine{cores: float64(1 + rng.IntN(32)), perJob: 0.05 + 0.95*rng.Float64()}
 			m.others = 1.2 * m.cores * rng.Float64()
@@ -73,7 +72,7 @@ func TestACrowdFillsTheIdleProcessorsAndNoMore(t *testing.T) {
 }
 
 func TestOneWhoGivesUpWaitingTakesNoPlace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		p, rank := NewPacer(1, (&machine{cores: 1, others: 1}).meter), func() int64 { return 0 }
 		leave := p.Enter(t.Context(), rank)
 		patience, cancel := context.WithTimeout(t.Context(), time.Second)
