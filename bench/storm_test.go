@@ -197,7 +197,8 @@ func (s *storm) wake(name string, awake, asleep []int, random *rand.Rand) {
 	s.table.Notef(name+": one alone", "median %.0f ms", finiteMillis(check.NewSpread(alone).P50))
 	s.table.Notef(name+": the others before", "%s", describeWaits(calm))
 	s.table.Notef(name+": the others meanwhile", "%s", describeWaits(beside))
-	s.table.Notef(name+": of those, in the first second", "%s", describeWaits(during(samples, began, began.Add(time.Second))))
+	firstSecond := during(samples, began, began.Add(time.Second))
+	s.table.Notef(name+": of those, in the first second", "%s", describeWaits(firstSecond))
 	s.table.Notef(name+": and after it", "%s", describeWaits(during(samples, began.Add(time.Second), ended)))
 	s.table.Notef(name+": the others until those sleep", "%s", describeWaits(during(samples, ended, slept)))
 	s.table.AtMost(name+": the others' p99 rises", "%.1f times", finiteMillis(beside.P99)/finiteMillis(calm.P99), 2)
@@ -207,7 +208,8 @@ func (s *storm) wake(name string, awake, asleep []int, random *rand.Rand) {
 		pause = max(pause, node[`go_gc_duration_seconds{quantile="1"}`])
 	}
 	s.table.Notef(name+": a collector's longest pause so far", "%.0f ms", 1e3*pause)
-	s.table.Notef(name+": the nodes' own CPU", "%.0f ms a wake", 1e3*rise("process_cpu_seconds_total")/float64(len(asleep)))
+	cpuEach := rise("process_cpu_seconds_total") / float64(len(asleep))
+	s.table.Notef(name+": the nodes' own CPU", "%.0f ms a wake", 1e3*cpuEach)
 	s.table.AtMost(name+": nodes taken for down", "%.0f", rise("driftwell_peer_downs_total"), 0)
 }
 

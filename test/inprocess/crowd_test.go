@@ -29,7 +29,8 @@ func TestAMomentWithoutAQuorumThrowsNoStartAway(t *testing.T) {
 					time.Sleep(outage)
 				}
 				c.bookMany(primary, "after", 1)
-				if cutShort := int(primary.platform.cutShort.Load()); c.count("resigned") != resignations || cutShort != resignations {
+				cutShort := int(primary.platform.cutShort.Load())
+				if c.count("resigned") != resignations || cutShort != resignations {
 					t.Errorf("the leader resigned %d times, and %d starts were cut short", c.count("resigned"), cutShort)
 				}
 			})

@@ -46,8 +46,10 @@ func (l *Leader) doze() error {
 	if err != nil {
 		return err
 	}
-	l.dozed.Store(&dozed{app, lifecycle.Dozer{Since: l.cfg.Clock(), Bytes: heldBytes + dozerOverheadBytes, End: l.endDoze}})
-	l.cfg.Sandbox.Record("dozing", fmt.Sprintf("froze the app at version %d, until the next request", l.cfg.Store.Version()))
+	dozer := lifecycle.Dozer{Since: l.cfg.Clock(), Bytes: heldBytes + dozerOverheadBytes, End: l.endDoze}
+	l.dozed.Store(&dozed{app, dozer})
+	version := l.cfg.Store.Version()
+	l.cfg.Sandbox.Record("dozing", fmt.Sprintf("froze the app at version %d, until the next request", version))
 	return nil
 }
 

@@ -1,0 +1,56 @@
+package member
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func saturated() func() fair.Idleness { return func() fair.Idleness { return fair.Idleness{All: 4} } }
+
+func TestOnABusyNodeWakesStartInTurnAndOneThatHangsStopsNobody(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		turns, began, rank := newWakeTurns(wakesShare, saturated), time.Now(), func() int64 { return 1 }
+		turns.enter(t.Context(), rank)()
+		var admitted []time.Duration
+		for range 7 { // None becomes healthy.
+			defer turns.enter(t.Context(), rank)()
+			admitted = append(admitted, time.Since(began)/time.Second)
+		}
+		if want := []time.Duration{0, 1, 3, 6, 10, 14, 18}; !slices.Equal(admitted, want) {
+			t.Errorf("they began after %d s, want %d", admitted, want)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestOnABusyNodeAServiceThatIsWantedRejoinsBeforeTheOthers(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		node := &Node{rejoinTurns: rejoinTurns{services: fair.NewPacer(1, saturated)}}
+		defer node.rejoinTurns.enter(t.Context(), "first")()
+		waiting := func(declared spec.Spec) (m *Member, hasJoined *atomic.Bool) {
+			m, hasJoined = &Member{ID: id.Service{Name: "shop"}, node: node, ctx: t.Context()}, new(atomic.Bool)
+			m.publishedSpec.Store(&declared)
+			m.RejoinInTurn()
+			go func() { hasJoined.Store(m.awaitRejoinTurn() == nil) }()
+			return m, hasJoined
+		}
+		m, joined := waiting(spec.Default())
+		_, hasJobsAndJoined := waiting(spec.Spec{Schedule: make([]spec.Job, 1)})
+		time.Sleep(time.Minute)
+		if joined.Load() || !hasJobsAndJoined.Load() {
+			t.Fatal("only a service with jobs should have rejoined unasked")
+		}
+		m.Want()
+		time.Sleep(time.Second)
+		if !joined.Load() {
+			t.Error("a service that is wanted still waits")
+		}
+	})
+}
