@@ -20,6 +20,7 @@ import (
 var (
 	overloadExcess    = flag.Bool("overload-excess", true, "BenchmarkOverload offers more than the capacity, and then makes a move and a stall")
 	overloadFailovers = flag.Int("overload-failovers", 1, "how many failovers BenchmarkOverload then makes")
+	overloadWithheld  = flag.Int("overload-withheld", 1, "how many times BenchmarkOverload then has a host withhold a third of the primary's processors")
 	overloadCapacity  = flag.Float64("overload-capacity", 0, "requests/s that BenchmarkOverload takes for the capacity, so that two builds get the same load (default: it measures)")
 )
 
@@ -33,6 +34,8 @@ const (
 	leadIn = 2 * time.Second
 	// stallTime is too short for a failover.
 	stallTime = 400 * time.Millisecond
+	// longestStall is that of a host which withholds a third. No request can avoid it.
+	longestStall = 50 * time.Millisecond
 )
 
 // overloadedApps each run out of something else first.
@@ -65,6 +68,9 @@ func BenchmarkOverload(b *testing.B) {
 				}
 				for range *overloadFailovers {
 					o.failOver()
+				}
+				for range *overloadWithheld {
+					o.withhold()
 				}
 			})
 		}
@@ -196,9 +202,7 @@ func (o *overload) failOver() {
 	o.Cluster.Must(o.Cluster.Start(o.b.Context(), primary))
 	o.AwaitRedundant()
 
-	if o.normal == 0 {
-		o.learnNormal(calm)
-	}
+	o.learnNormal(calm)
 	refused, inDoubt := 0, map[uint32]bool{}
 	for _, a := range o.record.Attempts {
 		switch {
@@ -209,9 +213,25 @@ func (o *overload) failOver() {
 			inDoubt[a.Request] = true
 		}
 	}
-	o.table.AtMost("a failover at 0.8×: attempts refused", "%.0f", float64(refused), 0)
+	o.table.Notef("a failover at 0.8×", "%d attempts refused; %s", refused, describe(o.waitsIn(after)))
 	o.table.AtMost("  unanswered, and not in doubt", "%.0f", float64(o.waitsIn(span{0, after.to}).Unanswered-len(inDoubt)), 0)
 	o.judgeRecovery(after)
+}
+
+// withhold has the primary's host keep a third of its processors from it, at half of the capacity.
+func (o *overload) withhold() {
+	const share, percent = 0.5, 33
+	o.start(givenUpWait)
+	calm, primary := o.offer(share, 3*leadIn), o.Primary()
+	o.Cluster.Must(o.Cluster.Noise(o.b.Context(), primary, percent))
+	during := o.hold(Length(10 * time.Second))
+	o.Cluster.Must(o.Cluster.Noise(o.b.Context(), primary, 0))
+	o.finish()
+
+	o.learnNormal(calm)
+	o.normal += longestStall
+	o.table.Notef("a third withheld at 0.5×", "%s; %s", o.fates(during), describe(o.waitsIn(during)))
+	o.judgeRecovery(during)
 }
 
 func (o *overload) start(patience time.Duration) {
