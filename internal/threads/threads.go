@@ -57,9 +57,9 @@ func JoinBurst() (leave func()) {
 }
 
 // Fit keeps GOMAXPROCS between least and [Most], or a few more on a small machine, until stop is called.
-// It does nothing if the environment sets GOMAXPROCS, or if [Most] is below least.
+// It does nothing if the environment sets GOMAXPROCS, or if the machine is too small for least.
 func Fit(least int) (stop func()) {
-	if os.Getenv("GOMAXPROCS") != "" || most < least {
+	if os.Getenv("GOMAXPROCS") != "" || max(most, leastCeiling) < least {
 		return func() {}
 	}
 	stopping, stopped := make(chan struct{}), make(chan struct{})

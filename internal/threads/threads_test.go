@@ -37,6 +37,14 @@ func TestWaitingGoroutinesGetMoreThreads(t *testing.T) {
 	}
 }
 
+// A thread that waits for the disk would otherwise leave the core idle.
+func TestOneCoreGetsASecondThread(t *testing.T) {
+	g := newGovernor(2, 1)
+	if got := g.observe(0.1, 0); got != 2 {
+		t.Fatalf("%d threads; want 2", got)
+	}
+}
+
 func TestASmallMachineHasMoreThreadsThanCoresOnlyWhileGoroutinesWait(t *testing.T) {
 	g := newGovernor(2, 2)
 	for range patience {
