@@ -86,8 +86,8 @@ func (g *gate) isBlocked(now time.Duration) bool {
 	return g.controller.Waiting() > 0 && len(running) > 0 && min(now-running[0].AdmittedAt, g.controller.QuietFor(now)) >= blockedAfter
 }
 
-func (g *gate) enqueue() *ticket {
-	t := &ticket{Request: make(chan error, 1)}
+func (g *gate) enqueue(client string) *ticket {
+	t := &ticket{Request: make(chan error, 1), Client: client}
 	g.update(func(now time.Duration) {
 		t.Arrived = now
 		if g.isBlocked(now) {

@@ -21,7 +21,7 @@ func TestAnOverloadIsNoticedThoughSnapshotsKeepReplacingEachOther(t *testing.T) 
 				r.install(&instance{stop: func() {}}, 0)
 			}
 			clients.Go(func() {
-				ticket := r.gate.enqueue()
+				ticket := r.gate.enqueue("")
 				if r.gate.await(t.Context(), ticket) != nil {
 					refused.Add(1)
 					return
@@ -47,7 +47,7 @@ func TestNoReadWaitsLongBehindLongPolls(t *testing.T) {
 		for range 400 { // Those that are admitted are never answered.
 			clients.Go(func() {
 				began := time.Now()
-				if err := g.await(t.Context(), g.enqueue()); err != nil && !errors.Is(err, errBlocked) || time.Since(began) > 2*blockedAfter {
+				if err := g.await(t.Context(), g.enqueue("")); err != nil && !errors.Is(err, errBlocked) || time.Since(began) > 2*blockedAfter {
 					t.Errorf("after %v a read got %v", time.Since(began), err)
 				}
 			})
@@ -72,7 +72,7 @@ func TestALiveReaderWaitsForReadsThatItsLoadMakesSlow(t *testing.T) {
 			r := &Reader{gate: newGate(time.Minute), schedule: newSchedule(), current: in, newest: &point{version: 2}}
 			in.begin(now.Add(-test.readAge))
 			for range test.queued {
-				r.gate.enqueue()
+				r.gate.enqueue("")
 			}
 			r.advanceIfDue(now)
 			if in.paused != test.wantPause {
@@ -106,7 +106,7 @@ func TestOnlyAQueueSoonAfterAFailoverIsABacklog(t *testing.T) {
 			t.Error("a reader without a queue has a backlog")
 		}
 		for range 100 {
-			r.gate.enqueue()
+			r.gate.enqueue("")
 		}
 		if !r.Backlogged() {
 			t.Error("a queue is no backlog")

@@ -107,7 +107,7 @@ func (r *Reader) admit(ctx context.Context, req *exchange.Request, atLeast id.Ve
 			return nil, nil, r.refuseTurn(atLeast)
 		}
 	}
-	if t = r.gate.enqueue(); rd != nil && len(t.Request) == 0 {
+	if t = r.gate.enqueue(req.Client()); rd != nil && len(t.Request) == 0 {
 		r.giveBack(rd)
 		rd = nil
 	}

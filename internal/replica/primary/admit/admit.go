@@ -109,7 +109,7 @@ func (c *Controller) lock(now time.Duration) time.Duration {
 func (c *Controller) Arrive(now time.Duration, t *Ticket) {
 	now = c.lock(now)
 	defer c.mu.Unlock()
-	t.slot = lane.Ticket[*Ticket]{Request: t, Arrived: now}
+	t.slot = lane.Ticket[*Ticket]{Request: t, Client: t.Client, Arrived: now}
 	c.noteClient(now, t)
 	switch {
 	case t.Write:

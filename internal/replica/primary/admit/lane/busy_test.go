@@ -99,9 +99,9 @@ func TestAnAppThatStaysTooSlowIsOverloadedBeforeAnyRequestHasWaitedInVain(t *tes
 		m := newModel(app{workers: 1, time: each}, deadline, *seed)
 		m.offer(rate, time.Minute)
 		speed = share * rate
-		for began := m.now; !m.c.Overloaded(m.now); m.offer(rate, interval) {
-			if m.refused > 0 || m.now-began > time.Minute {
-				t.Fatalf("at %g of the speed that it needs, %d were refused after %v", share, m.refused, m.now-began)
+		for began := m.Now; !m.c.Overloaded(m.Now); m.offer(rate, interval) {
+			if m.refused > 0 || m.Now-began > time.Minute {
+				t.Fatalf("at %g of the speed that it needs, %d were refused after %v", share, m.refused, m.Now-began)
 			}
 		}
 		m.offer(rate, 15*time.Second)

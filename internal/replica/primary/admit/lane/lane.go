@@ -1,6 +1,6 @@
 // Package lane decides when a request may enter an app, and when it is refused.
 //
-// A [Lane] serves one kind of request, in the order of arrival. It answers two questions.
+// A [Lane] serves one kind of request, taking its clients in turn (package line). It answers two questions.
 //
 // How many may be inside the app? As many as raise its throughput, and no more.
 // A request that waits here can still be cancelled, refused or sent to the next
@@ -15,9 +15,10 @@
 package lane
 
 import (
-	"container/heap"
 	"math"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/fair/line"
 )
 
 // Never is the time of something that is not due.
@@ -33,23 +34,24 @@ const (
 	OverloadWait = 250 * time.Millisecond
 	// MaxWaiting bounds the queue.
 	MaxWaiting = 32 << 10
+	// maxOfClient leaves room in the app beside a client whose requests all hang there.
+	maxOfClient = MaxRunning - usualLimit
 )
 
 // Ticket is one request's place, first in the queue and then in the app.
 type Ticket[T any] struct {
 	Request T
+	Client  string
 	// Arrived decides the order. AdmittedAt is set as the request leaves the queue for the app.
 	Arrived, AdmittedAt time.Duration
 
-	serial uint64 // orders those that arrived together
-	index  int    // in the queue
+	place line.Place[*Ticket[T]]
 }
 
 // Lane is a queue in front of an app. It is not safe for concurrent use.
 type Lane[T any] struct {
-	waiting  queue[T]
+	waiting  *line.Line[*Ticket[T]]
 	newest   *Ticket[T] // the last to be enqueued, if it still waits
-	serial   uint64
 	limit    limit[T]
 	trend    trend
 	slowdown slowdown
@@ -59,21 +61,25 @@ type Lane[T any] struct {
 
 // New returns a lane for an app that must answer each request within deadline.
 func New[T any](deadline time.Duration) *Lane[T] {
-	return &Lane[T]{limit: newLimit[T](deadline)}
+	return &Lane[T]{waiting: line.New[*Ticket[T]](), limit: newLimit[T](deadline)}
 }
 
 // Enqueue adds a request, and reports false if it is refused instead.
 func (c *Lane[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
 	c.judge(now)
-	c.slowdown.arrive(now, len(c.waiting))
-	if len(c.waiting) >= MaxWaiting || c.refusesEarly(now) {
+	c.slowdown.arrive(now, c.waiting.Len())
+	if c.isFull(t.Client) || c.refusesEarly(now, t.Client) {
 		c.noteRefusal(now)
 		return false
 	}
-	c.serial++
-	t.serial, c.newest = c.serial, t
-	heap.Push(&c.waiting, t)
+	t.place, c.newest = line.Place[*Ticket[T]]{Request: t, Client: t.Client, Arrived: t.Arrived}, t
+	c.waiting.Join(&t.place)
 	return true
+}
+
+// isFull leaves the last of the room to clients whose queues are short.
+func (c *Lane[T]) isFull(client string) bool {
+	return c.waiting.Len() >= MaxWaiting || c.waiting.Len() >= MaxWaiting-MaxWaiting/16 && c.waiting.Crowds(client)
 }
 
 func (c *Lane[T]) noteRefusal(now time.Duration) {
@@ -82,11 +88,16 @@ func (c *Lane[T]) noteRefusal(now time.Duration) {
 }
 
 // refusesEarly spreads refusals evenly, which tells gateways to slow down before the queue is too long.
-func (c *Lane[T]) refusesEarly(now time.Duration) bool {
-	if !c.trend.overloaded || len(c.waiting) == 0 {
+// It goes by the queue that the client would join, so a flood gets only its own requests refused.
+func (c *Lane[T]) refusesEarly(now time.Duration, client string) bool {
+	if !c.trend.overloaded {
 		return false
 	}
-	c.refusalsDue += max(float64(now-c.waiting[0].Arrived-targetWait), 0) / float64(2*OverloadWait)
+	ahead := c.waiting.Ahead(client)
+	if ahead == nil || now-ahead.Arrived <= targetWait {
+		return false
+	}
+	c.refusalsDue += float64(now-ahead.Arrived-targetWait) / float64(2*OverloadWait)
 	if c.refusalsDue < 1 {
 		return false
 	}
@@ -101,49 +112,62 @@ func (c *Lane[T]) Dequeue(t *Ticket[T]) {
 }
 
 func (c *Lane[T]) remove(t *Ticket[T]) {
-	heap.Remove(&c.waiting, t.index)
+	c.waiting.Leave(&t.place)
+	c.noteGone(t)
+}
+
+// noteGone takes a request that has left the queue.
+func (c *Lane[T]) noteGone(t *Ticket[T]) {
 	if c.newest == t {
 		c.newest = nil
 	}
-	c.trend.emptied = c.trend.emptied || len(c.waiting) == 0
+	c.trend.emptied = c.trend.emptied || c.waiting.Len() == 0
 }
 
 // Next returns a request that is now admitted or refused, or nil if there is none.
 // Only if open is set are any admitted. The caller must later call
 // [Lane.Finished] or [Lane.Withdraw] for each that is.
 func (c *Lane[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted bool) {
-	if len(c.waiting) == 0 {
+	if c.waiting.Len() == 0 {
 		return nil, false
 	}
 	c.judge(now)
-	switch t = c.waiting[0]; {
+	switch t = c.waiting.Next().Request; {
 	case now >= c.refusalAt():
+		t = c.waiting.Oldest().Request
 		c.noteRefusal(now)
 		c.remove(t)
 		return t, false
-	case !open:
+	case !open, c.isHogged():
 		return nil, false
 	case c.limit.hasRoom():
 	case now < c.limit.probeAt():
 		c.limit.round.reached = true
 		return nil, false
-	case c.newest != nil: // Those at the head are likely to be of the kind that fills the app.
+	case c.newest != nil && c.waiting.Serving(c.newest.Client) <= c.waiting.Serving(t.Client):
+		// Those at the head are likely to be of the kind that fills the app.
 		t = c.newest
 	}
 	c.slowdown.serve()
 	c.trend.served++
 	c.trend.abandonment.served++
-	c.remove(t)
+	c.waiting.Serve(&t.place)
+	c.noteGone(t)
 	c.limit.admit(now, t)
 	return t, true
+}
+
+// isHogged reports whether the client whose turn it is has all that one may have inside the app.
+func (c *Lane[T]) isHogged() bool {
+	return len(c.limit.running) >= maxOfClient && c.waiting.Serving(c.waiting.Next().Client) >= maxOfClient
 }
 
 // NextAt returns when [Lane.Next] will have another request, if nothing else happens.
 func (c *Lane[T]) NextAt(open bool) time.Duration {
 	switch {
-	case len(c.waiting) == 0:
+	case c.waiting.Len() == 0:
 		return Never
-	case open:
+	case open && !c.isHogged():
 		return min(c.refusalAt(), c.limit.probeAt())
 	}
 	return c.refusalAt()
@@ -151,20 +175,21 @@ func (c *Lane[T]) NextAt(open bool) time.Duration {
 
 func (c *Lane[T]) refusalAt() time.Duration {
 	if c.trend.overloaded {
-		return c.waiting[0].Arrived + OverloadWait
+		return c.waiting.Oldest().Arrived + OverloadWait
 	}
-	return c.waiting[0].Arrived + MaxWait
+	return c.waiting.Oldest().Arrived + MaxWait
 }
 
 func (c *Lane[T]) judge(now time.Duration) {
-	c.trend.update(now, len(c.waiting), c.limit.doubling, c.slowdown.explains(now, len(c.waiting)))
+	c.trend.update(now, c.waiting.Len(), c.limit.doubling, c.slowdown.explains(now, c.waiting.Len()))
 }
 
 // Finished notes that the app has answered a request.
 func (c *Lane[T]) Finished(now time.Duration, t *Ticket[T]) {
+	c.waiting.Done(&t.place)
 	c.limit.finished(now, t, c.bearableTime(now))
-	isFarBehind := len(c.waiting) > 0 && now-c.waiting[0].Arrived > slowdownTimeInApp
-	if isFarBehind && !c.trend.overloaded && c.slowdown.explains(now, len(c.waiting)) {
+	isFarBehind := c.waiting.Len() > 0 && now-c.waiting.Oldest().Arrived > slowdownTimeInApp
+	if isFarBehind && !c.trend.overloaded && c.slowdown.explains(now, c.waiting.Len()) {
 		c.limit.makeRoomFor(c.slowdown.proven)
 	}
 }
@@ -175,14 +200,17 @@ func (c *Lane[T]) bearableTime(now time.Duration) time.Duration {
 	switch {
 	case c.trend.overloaded:
 		return 0
-	case c.slowdown.explains(now, len(c.waiting)):
+	case c.slowdown.explains(now, c.waiting.Len()):
 		return slowdownTimeInApp
 	}
 	return OverloadWait
 }
 
 // Withdraw ends an admitted request that says nothing of the app's speed.
-func (c *Lane[T]) Withdraw(t *Ticket[T]) { c.limit.remove(t) }
+func (c *Lane[T]) Withdraw(t *Ticket[T]) {
+	c.waiting.Done(&t.place)
+	c.limit.remove(t)
+}
 
 // FinishedParked notes that the app has answered a request which had been withdrawn, since it was a long poll.
 func (c *Lane[T]) FinishedParked(now time.Duration, t *Ticket[T]) { c.limit.passed(now, t) }
@@ -206,7 +234,7 @@ func (c *Lane[T]) ExpectBacklog(now time.Duration) {
 
 // Backlogged reports whether requests are queued while a backlog is expected.
 func (c *Lane[T]) Backlogged(now time.Duration) bool {
-	return len(c.waiting) > 0 && c.BacklogExpected(now)
+	return c.waiting.Len() > 0 && c.BacklogExpected(now)
 }
 
 // BacklogExpected reports whether the last [Lane.ExpectBacklog] still holds.
@@ -222,40 +250,15 @@ func (c *Lane[T]) Overloaded(now time.Duration) bool {
 func (c *Lane[T]) ServiceTime() time.Duration { return c.limit.usualTime }
 
 // Waiting returns the length of the queue.
-func (c *Lane[T]) Waiting() int { return len(c.waiting) }
+func (c *Lane[T]) Waiting() int { return c.waiting.Len() }
 
 // WaitingSince returns when the oldest request in the queue arrived, or [Never].
 func (c *Lane[T]) WaitingSince() time.Duration {
-	if len(c.waiting) == 0 {
+	if c.waiting.Len() == 0 {
 		return Never
 	}
-	return c.waiting[0].Arrived
+	return c.waiting.Oldest().Arrived
 }
 
 // Running returns the requests that are inside the app, oldest first. It is valid until the next call.
 func (c *Lane[T]) Running() []*Ticket[T] { return c.limit.running }
-
-// queue is a heap, ordered by arrival.
-type queue[T any] []*Ticket[T]
-
-func (q queue[T]) Len() int { return len(q) }
-
-func (q queue[T]) Less(i, j int) bool {
-	return q[i].Arrived < q[j].Arrived || q[i].Arrived == q[j].Arrived && q[i].serial < q[j].serial
-}
-
-func (q queue[T]) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}
-
-func (q *queue[T]) Push(x any) {
-	x.(*Ticket[T]).index = len(*q)
-	*q = append(*q, x.(*Ticket[T]))
-}
-
-func (q *queue[T]) Pop() any {
-	last := (*q)[len(*q)-1]
-	(*q)[len(*q)-1], *q = nil, (*q)[:len(*q)-1]
-	return last
-}

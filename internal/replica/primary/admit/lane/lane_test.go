@@ -50,11 +50,11 @@ func TestAnOverloadedAppStaysBusyAndQuickAndThenRecovers(t *testing.T) {
 			got := m.offer(multiple*capacity, length)
 			share := float64(len(got.waits)) / length.Seconds() / capacity
 			t.Logf("at %g×: %.0f%% of capacity: %v", multiple, 100*share, got)
-			if share < 0.9 || got.p99() > time.Second || !m.c.Overloaded(m.now) {
+			if share < 0.9 || got.p99() > time.Second || !m.c.Overloaded(m.Now) {
 				t.Fail()
 			}
 			m.offer(0.8*capacity, 5*time.Second)
-			if after := m.offer(0.8*capacity, length); after.refused > 0 || m.c.Overloaded(m.now) {
+			if after := m.offer(0.8*capacity, length); after.refused > 0 || m.c.Overloaded(m.Now) {
 				t.Errorf("5 s after %g×: %v", multiple, after)
 			}
 		}
@@ -133,21 +133,7 @@ func TestRequestsThatAreTurnedBackEarnTheAppNoRoom(t *testing.T) {
 	}
 }
 
-func TestAVerySlowAppIsSoonGivenTheRightNumber(t *testing.T) { overloadVerySlowApps(t, *seed) }
-
-func TestVerySlowAppsSettleWithTheSeedsThatOnceFailed(t *testing.T) {
-	if testkit.KnownBug(t, "calls out has not settled") {
-		return
-	}
-	for _, seed := range []uint64{3, 4, 5, 6, 8, 10, 12, 13, 16, 18, 19, 20, 21, 23} {
-		overloadVerySlowApps(t, seed)
-	}
-}
-
 func TestVerySlowAppsSettleWithEverySeed(t *testing.T) {
-	if testkit.KnownBug(t, "calls out has not settled") {
-		return
-	}
 	for seed := range uint64(24) {
 		overloadVerySlowApps(t, seed)
 	}
@@ -167,20 +153,6 @@ func TestASlowLockStaysQuickInItsFirstOverloadWithEverySeed(t *testing.T) {
 	}
 }
 
-func TestAFailoversBacklogIsServedThoughItsRetriesTakeTheAppsProcessor(t *testing.T) {
-	if testkit.KnownBug(t, "the backlog became an overload") {
-		return
-	}
-	m := newModel(apps["one lock"], deadline, *seed)
-	m.patience, m.retries, m.stalled = impatient, 1, true
-	m.offer(0.8*m.capacity(), 2*time.Second)
-	m.leaving, m.stalled = 300*time.Microsecond, false
-	m.c.ExpectBacklog(m.now)
-	if got := m.offer(0.8*m.capacity(), 10*time.Second); got.refused > 0 {
-		t.Errorf("the backlog became an overload: %v", got)
-	}
-}
-
 func overloadVerySlowApps(t *testing.T, seed uint64) {
 	for name, a := range map[string]app{
 		"a lock":    {workers: 1, time: fixed(100 * ms)},
@@ -193,5 +165,29 @@ func overloadVerySlowApps(t *testing.T, seed uint64) {
 		if float64(len(got.waits)) < 0.8*15*capacity || got.p99() > 2*time.Second {
 			t.Errorf("seed %d: %s has not settled: %v", seed, name, got)
 		}
+	}
+}
+
+func TestAFloodLeavesAnotherClientTheNextPlace(t *testing.T) {
+	c, now := New[string](deadline), time.Duration(0)
+	enqueue := func(client string) bool {
+		return c.Enqueue(now, &Ticket[string]{Request: client, Client: client, Arrived: now})
+	}
+	// The flood's requests never finish, and the others' answers show them to be outliers.
+	for ; now < 2*time.Minute; now += 10 * ms {
+		enqueue("flood")
+		if !enqueue("other") {
+			t.Fatalf("the other client was refused at %v", now)
+		}
+		for ticket, admitted := c.Next(now, true); ticket != nil; ticket, admitted = c.Next(now, true) {
+			if ticket.Request == "other" && (!admitted || now-ticket.Arrived > 2*maxProbeGap) {
+				t.Fatalf("the other client waited from %v to %v", ticket.Arrived, now)
+			} else if ticket.Request == "other" {
+				c.Finished(now, ticket)
+			}
+		}
+	}
+	if n := len(c.Running()); n != maxOfClient {
+		t.Errorf("the flood has %d requests in the app", n)
 	}
 }

@@ -47,6 +47,8 @@ type limit[T any] struct {
 	rest       int
 	// bestTime is about the least mean time in the app of any recent round.
 	bestTime time.Duration
+	// idleTime is about the least mean time in the app, in rounds in which no request had to wait for it.
+	idleTime time.Duration
 
 	running []*Ticket[T] // oldest first
 	// Requests that were admitted before outliersBefore are outliers.
@@ -163,6 +165,9 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 		next = min(next, r.concurrency()/2)
 	case !r.reached:
 		next, l.bestTime = min(next, max(2*r.concurrency(), usualLimit)), meanTime
+		l.idleTime = min(meanTime, cmp.Or(l.idleTime+l.idleTime/restRounds, meanTime))
+	case meanTime < l.idleTime+l.idleTime/4: // Nothing queues inside the app, whatever an experiment has seemed to show.
+		next, l.rest = step*next, 0
 	case l.rest > 0:
 		l.rest--
 	case gains && fell:
@@ -180,10 +185,23 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 	default:
 		next *= step
 	}
+	if l.idleTime > 0 && meanTime > l.idleTime+l.idleTime/2 {
+		next = l.besideQueue(next, gain)
+	}
 	if meanTime < min(bearableTime, l.deadline/3) {
 		least = max(least, float64(min(l.allowed, usualLimit)))
 	}
 	l.allowed = int(math.Round(min(max(next, least), MaxRunning)))
+}
+
+// besideQueue takes the next limit after a round that was much slower than the idle app. Unless the app itself has
+// become slower, requests queue inside it, and a large step would only lengthen that.
+func (l *limit[T]) besideQueue(next, gain float64) float64 {
+	if took := l.round.meanTime(); gain > 0.8 && took < l.lastRound.meanTime()*6/5 {
+		l.idleTime = took
+		return next
+	}
+	return min(next, float64(l.allowed)*6/5)
 }
 
 // makeRoomFor raises the limit to what a rate needs while requests take as long as they now do. Experiments cannot find

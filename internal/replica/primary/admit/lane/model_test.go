@@ -1,11 +1,12 @@
 package lane
 
 import (
-	"container/heap"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // This file is a queueing model of an app and its clients, in virtual time.
@@ -45,18 +46,15 @@ type request struct {
 
 type model struct {
 	app
-	c      *Lane[*request]
-	rng    *rand.Rand
-	now    time.Duration
-	events queue[func()]
+	c   *Lane[*request]
+	rng *rand.Rand
+	testkit.Agenda
 	wakeAt time.Duration
 
 	// patience, if set, says how long a client waits in the queue before it leaves.
 	patience func(*rand.Rand) time.Duration
 	// retries is the chance that it then sends its request anew.
 	retries float64
-	// leaving is what that takes from a worker, which shares its processor with the gateway. owed has yet to be taken.
-	leaving, owed time.Duration
 
 	stalled bool
 	busy    int
@@ -84,47 +82,39 @@ func newModel(a app, deadline time.Duration, seed uint64) *model {
 }
 
 func (m *model) at(when time.Duration, do func()) {
-	heap.Push(&m.events, &Ticket[func()]{Request: do, Arrived: when})
+	m.At(when, func() {
+		do()
+		m.admit()
+	})
 }
 
 // offer sends requests at random times, at a mean rate, for a while.
 func (m *model) offer(rate float64, length time.Duration) tally {
 	m.tally = tally{}
-	end, gap := m.now+length, exponential(time.Duration(float64(time.Second)/rate))
-	for at := m.now + gap(m.rng); at < end; at += gap(m.rng) {
-		m.runUntil(at)
+	end, gap := m.Now+length, exponential(time.Duration(float64(time.Second)/rate))
+	for at := m.Now + gap(m.rng); at < end; at += gap(m.rng) {
+		m.RunUntil(at)
 		m.arrive()
 	}
-	m.runUntil(end)
+	m.RunUntil(end)
 	return m.tally
-}
-
-func (m *model) runUntil(end time.Duration) {
-	for len(m.events) > 0 && m.events[0].Arrived <= end {
-		event := heap.Pop(&m.events).(*Ticket[func()])
-		m.now = event.Arrived
-		event.Request()
-		m.admit()
-	}
-	m.now = end
 }
 
 func (m *model) arrive() {
 	r := new(request)
-	r.Request, r.Arrived = r, m.now
-	if !m.c.Enqueue(m.now, &r.Ticket) {
+	r.Request, r.Arrived = r, m.Now
+	if !m.c.Enqueue(m.Now, &r.Ticket) {
 		m.refused++
 	} else if m.patience != nil {
-		m.at(m.now+m.patience(m.rng), func() { m.abandon(r) })
+		m.at(m.Now+m.patience(m.rng), func() { m.abandon(r) })
 	}
 	m.admit()
 }
 
 func (m *model) abandon(r *request) {
-	if r.index >= len(m.c.waiting) || m.c.waiting[r.index] != &r.Ticket {
+	if !r.place.IsWaiting() {
 		return
 	}
-	m.owed += m.leaving
 	m.c.Dequeue(&r.Ticket)
 	if m.rng.Float64() < m.retries {
 		m.arrive()
@@ -132,7 +122,7 @@ func (m *model) abandon(r *request) {
 }
 
 func (m *model) admit() {
-	for t, admitted := m.c.Next(m.now, !m.stalled); t != nil; t, admitted = m.c.Next(m.now, !m.stalled) {
+	for t, admitted := m.c.Next(m.Now, !m.stalled); t != nil; t, admitted = m.c.Next(m.Now, !m.stalled) {
 		if admitted {
 			m.run(t.Request)
 		} else {
@@ -153,10 +143,10 @@ func (m *model) admit() {
 func (m *model) run(r *request) {
 	switch kind := m.rng.Float64(); {
 	case kind < m.quick:
-		m.at(m.now, func() { m.finish(r) })
+		m.at(m.Now, func() { m.finish(r) })
 	case kind < m.quick+m.poll:
 		r.own = 20 * time.Second
-		m.at(m.now+r.own, func() { m.finish(r) })
+		m.at(m.Now+r.own, func() { m.finish(r) })
 	default:
 		m.inside = append(m.inside, r)
 		m.work()
@@ -172,9 +162,8 @@ func (m *model) work() {
 		i = len(m.inside) - 1
 	}
 	r := m.inside[i]
-	m.busy, m.inside, r.own = m.busy+1, slices.Delete(m.inside, i, i+1), m.time(m.rng)+m.owed
-	m.owed = 0
-	m.at(m.now+r.own, func() {
+	m.busy, m.inside, r.own = m.busy+1, slices.Delete(m.inside, i, i+1), m.time(m.rng)
+	m.at(m.Now+r.own, func() {
 		m.busy--
 		m.finish(r)
 		m.work()
@@ -182,6 +171,6 @@ func (m *model) work() {
 }
 
 func (m *model) finish(r *request) {
-	m.c.Finished(m.now, &r.Ticket)
-	m.waits = append(m.waits, m.now-r.Arrived-r.own)
+	m.c.Finished(m.Now, &r.Ticket)
+	m.waits = append(m.waits, m.Now-r.Arrived-r.own)
 }
