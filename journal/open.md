@@ -95,7 +95,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **With readers, long polls at ever new paths can still fill a reader and restart it,** once in five minutes from each public address and without limit from a private one ([more](bugs/one-clients-long-polls-kept-a-reader-restarting.md)). Other reads there then wait for about a second and go to the primary, or are refused: `TestABurstOfLongPollsLeavesAReaderRoomForOthers`.
 - Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
-- **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second ([why](bugs/a-flood-took-every-place-that-came-free.md)).
 - An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
 - A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So [over a thousand](bugs/stalled-post-downloads-filled-the-spool.md) stalled clients of a large `POST` download without a length can use up their service's share of the spool.
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose

@@ -116,10 +116,14 @@ func (r *route) hasRoomElsewhere(c choice) bool {
 }
 
 // hasIdleReader reports whether some member is expected to answer any read promptly.
-func (r *route) hasIdleReader() bool {
+func (r *route) hasIdleReader(mustBeLive bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, ok := r.choose(choice{need: consistency.Need{MinVersion: math.MaxUint64}, hedge: true}, r.primaryWorks())
+	if mustBeLive && !r.hasLiveReaders {
+		return false
+	}
+	anyRead := choice{need: consistency.Need{MinVersion: math.MaxUint64}, hedge: true, yield: 1}
+	_, ok := r.choose(anyRead, r.primaryWorks())
 	return ok
 }
 

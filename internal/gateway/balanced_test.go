@@ -234,7 +234,7 @@ func TestThePrimaryTakesACopysExcessUnlessItHasNoRoomForWrites(t *testing.T) {
 		expect(t, w.do(request(http.MethodPost, "/", "")), http.StatusServiceUnavailable, exchange.Overloaded)
 		expect(t, w.do(request(http.MethodGet, "/session", "")), http.StatusServiceUnavailable, exchange.Overloaded)
 		expect(t, w.do(request(http.MethodGet, "/session", "")), http.StatusOK, "")
-		if got := w.path(); got != "b a a b b" {
+		if got := w.path(); got != "b a a a a b b" {
 			t.Errorf("the requests went to %q", got)
 		}
 	})

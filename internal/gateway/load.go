@@ -12,6 +12,9 @@ import (
 // less than one service's share of the spool, so stalled clients cannot use up a share, however little is left.
 const waitingPerFree = 3
 
+// Each client must leave free one part in greedyShare of what it has of a [load].
+const greedyShare = 8
+
 // A body of over largeBytes is on the spool's disk.
 const largeBytes = 1 << 20
 

@@ -10,45 +10,9 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
-
-func TestAFewRequestsOnABusyNodeAreNoFlood(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		s := saturation{runQueue: func() int { return longRunQueue }}
-		for i := range 1000 {
-			<-time.After(5 * ms)
-			if s.saturated() {
-				t.Fatalf("request %d, at 200 a second, was taken for a flood", i)
-			}
-		}
-	})
-}
-
-func TestANodeThatCatchesUpAfterEachStallIsNotSaturated(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		const stallMillis, runMillis, perMilli = 60, 40, 2
-		var runQueue int
-		s := saturation{runQueue: func() int { return runQueue }}
-		arrive := func(requests int) {
-			for range requests {
-				if s.saturated() {
-					t.Fatal("the node was taken to be saturated")
-				}
-			}
-		}
-		for range 100 {
-			<-time.After(stallMillis * ms)
-			runQueue = longRunQueue
-			arrive(stallMillis * perMilli)
-			runQueue = 0
-			for range runMillis {
-				<-time.After(ms)
-				arrive(perMilli)
-			}
-		}
-	})
-}
 
 // anyHost has a service for each host.
 type anyHost struct{ *world }
@@ -59,36 +23,86 @@ func (d anyHost) Lookup(host string) (Service, error) {
 	return svc, err
 }
 
-// refusedOnASaturatedNode sends 2,000 writes in a second, each to the next of some services, and counts their refusals.
-func refusedOnASaturatedNode(t *testing.T, services []string) (_ *world, refused map[string]int) {
+// slowNode is a gateway whose own processor takes a millisecond for each request, in turn.
+type slowNode struct {
+	*world
+	idleAt  time.Time
+	refused map[string]int
+	told    atomic.Int64
+}
+
+func newSlowNode(t *testing.T) *slowNode {
+	n := &slowNode{refused: map[string]int{}}
 	var runQueue atomic.Int64
-	w := newWorld(t, func(cfg *Config) {
+	n.world = newWorld(t, func(cfg *Config) {
 		cfg.Directory, cfg.RunQueue = anyHost{cfg.Directory.(*world)}, func() int { return int(runQueue.Load()) }
+		cfg.Saturated = func(_ id.Service, primary id.Node) {
+			if primary == "a" {
+				n.told.Add(1)
+			}
+		}
 	})
-	w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-		<-time.After(500 * ms)
+	n.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		runQueue.Add(2)
+		defer runQueue.Add(-2)
+		<-time.After(n.work(ms))
 		return primaryAt("a", 1)(ctx, req)
 	})
-	refused = map[string]int{}
-	offer := func(requests int) {
-		var clients sync.WaitGroup
-		for i := range requests {
-			clients.Go(func() {
-				r := request(http.MethodPost, "/", "")
-				r.Host = services[i%len(services)]
-				if w.do(r).StatusCode != http.StatusOK {
-					w.locked(func() { refused[r.Host]++ })
+	return n
+}
+
+// work gives the processor more to do, and returns how soon it will have done that.
+func (n *slowNode) work(more time.Duration) (wait time.Duration) {
+	n.locked(func() {
+		wait = max(time.Until(n.idleAt), 0) + more
+		n.idleAt = time.Now().Add(wait)
+	})
+	return wait
+}
+
+// offer sends writes, each to the next of some services. It returns the longest wait of those in the last second.
+func (n *slowNode) offer(services []string, perSecond int, length time.Duration) (longest time.Duration) {
+	var clients sync.WaitGroup
+	for i, end := 0, time.Now().Add(length); time.Now().Before(end); i++ {
+		clients.Go(func() {
+			r, sent := request(http.MethodPost, "/", ""), time.Now()
+			r.Host = services[i%len(services)]
+			status := n.do(r).StatusCode
+			n.locked(func() {
+				if status != http.StatusOK {
+					n.refused[r.Host]++
+				}
+				if end.Sub(sent) < time.Second {
+					longest = max(longest, time.Since(sent))
 				}
 			})
-			<-time.After(ms / 2)
-		}
-		clients.Wait()
+		})
+		<-time.After(time.Second / time.Duration(perSecond))
 	}
-	offer(len(services))
-	<-time.After(backlogTime)
-	runQueue.Store(longRunQueue)
-	offer(2000)
-	return w, refused
+	clients.Wait()
+	return longest
+}
+
+func TestANodeThatCannotKeepUpRefusesThoughNoMemberDoes(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		n, shop := newSlowNode(t), []string{"shop"}
+		n.offer(shop, 600, 3*time.Second)
+		n.work(time.Second)
+		n.offer(shop, 600, 3*time.Second)
+		n.offer(shop, 5000, 200*ms)
+		if len(n.refused) > 0 || n.told.Load() > 0 {
+			t.Errorf("after a stall and a burst, the refusals are %v", n.refused)
+		}
+		n.offer(shop, 600, 2*time.Second)
+		if longest := n.offer(shop, 3000, 4*time.Second); longest > time.Second || n.told.Load() == 0 {
+			t.Errorf("in an overload a write took %v, and the primary was told %d times", longest, n.told.Load())
+		}
+		clear(n.refused)
+		n.offer(shop, 600, time.Second)
+		if len(n.refused) > 0 {
+			t.Errorf("afterwards the refusals are %v", n.refused)
+		}
+	})
 }
 
 func smallServices() (names []string) {
@@ -100,11 +114,16 @@ func smallServices() (names []string) {
 
 func TestManySmallServicesThatSaturateANodeHaveTheirExcessRefused(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		w, refused := refusedOnASaturatedNode(t, smallServices())
+		w := newSlowNode(t)
+		w.offer(smallServices(), 600, 3*time.Second)
+		longest, refused := w.offer(smallServices(), 3000, 5*time.Second), w.refused
+		if longest > time.Second {
+			t.Errorf("a write took %v", longest)
+		}
 		if len(refused) != len(smallServices()) || len(w.Overloaded()) != len(refused) {
 			t.Errorf("the refusals are %v, and the gateway reports %v", refused, w.Overloaded())
 		}
-		<-time.After(liftAfter)
+		<-time.After(reportedFor)
 		if len(w.Overloaded()) > 0 {
 			t.Errorf("afterwards it reports %v", w.Overloaded())
 		}
@@ -115,9 +134,13 @@ func TestSmallServicesAreNotRefusedBesideOneThatFloodsTheNode(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		var services []string
 		for _, name := range smallServices() {
-			services = append(services, name, "large")
+			services = append(services, name, "large", "large", "large", "large")
 		}
-		if _, refused := refusedOnASaturatedNode(t, services); len(refused) != 1 || refused["large"] == 0 {
+		n := newSlowNode(t)
+		n.offer(smallServices(), 600, 3*time.Second)
+		n.offer(services, 600, 3*time.Second)
+		n.offer(services, 3000, 5*time.Second)
+		if refused := n.refused; len(refused) != 1 || refused["large"] == 0 {
 			t.Errorf("the refusals are %v", refused)
 		}
 	})

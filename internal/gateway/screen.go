@@ -12,7 +12,7 @@ import (
 )
 
 // screenFor is how long after the last refusal of an overload requests are still offered to [Gateway.Refuse].
-const screenFor = 2 * calmAfter
+const screenFor = time.Second
 
 // Refusing reports whether a request has lately been refused because of an overload.
 func (g *Gateway) Refusing() bool {
@@ -33,11 +33,10 @@ func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 	state := g.stateOf(svc.ID)
 	svc = state.newestRules.update(svc)
 	route := svc.Router.Route(r)
-	throttle := state.throttle(svc, route)
-	if route.NeedsBody(r) || throttle.hasRoom(r) { // Unlike refuses, this does not count the request, which ServeHTTP will do.
+	if route.NeedsBody(r) {
 		return nil
 	}
-	retrySeconds, refused := throttle.refuses(r)
+	retrySeconds, refused := state.throttle(svc, route).refuses(r)
 	if !refused {
 		return nil
 	}

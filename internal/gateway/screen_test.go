@@ -5,12 +5,29 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
+
+// fill has a throttle refuse the usual client's requests for the rest of the test.
+func fill(t *testing.T, full *throttle) {
+	client := Proxies{}.clientOf(request(http.MethodGet, "/", ""))
+	first, _ := full.enter(t.Context(), client)
+	first.end(t.Context(), excess(1))
+	var clients sync.WaitGroup
+	t.Cleanup(clients.Wait)
+	clients.Go(func() {
+		for notify.Sleep(t.Context(), ms) {
+			clients.Go(func() { _, _ = full.enter(t.Context(), client) })
+		}
+	})
+	<-time.After(200 * ms)
+}
 
 func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
@@ -30,9 +47,7 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 			t.Fatal("after one refusal the gateway should be asked, and still have room")
 		}
 
-		for range 2 * minWindow {
-			w.services["shop"].writes.enter(Proxies{}.clientOf(write))
-		}
+		fill(t, &w.services["shop"].writes)
 		text := w.Refuse(nil, write)
 		if text == nil {
 			t.Fatal("a write passed a full window")
@@ -59,10 +74,10 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 		if !passes(request(http.MethodGet, "/", "")) {
 			t.Error("a read was refused for want of room for writes")
 		}
-		for range minWindow {
-			w.services["shop"].primaryReads.enter(Proxies{}.clientOf(write))
+		fill(t, &w.services["shop"].primaryReads)
+		if passes(request(http.MethodGet, "/", "")) {
+			t.Error("a read passed a full window")
 		}
-		w.services["shop"].primaryReads.window = minWindow
 		if !passes(request(http.MethodGet, HealthPath, "")) {
 			t.Error("a health check was refused")
 		}

@@ -26,6 +26,7 @@ type clientRequest struct {
 	bursts    *bursts
 	session   session
 	seen      Observation
+	turn      *turn
 	// isStatic is set if the latest attempt was routed as a static read.
 	isStatic bool
 	// stream is an answer that is one. It is relayed once the request has been counted.
@@ -121,11 +122,18 @@ func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttl
 		return nil, p
 	}
 	defer admitted.leave()
-	start, client := time.Now(), req.Client()
-	throttle.enter(client)
+	v.turn, p = throttle.enter(v.r.Context(), req.Client())
+	if p != nil {
+		return nil, p
+	}
 	answer, p := v.deliver(req)
-	throttle.leave(v.r.Context(), client, time.Since(start), answer, p)
+	v.endTurn(p)
 	return answer, p
+}
+
+func (v *clientRequest) endTurn(p *problem) {
+	v.turn.end(v.r.Context(), p)
+	v.turn = nil
 }
 
 // newRequest returns all of the request but its body.
@@ -162,7 +170,10 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 
 func (v *clientRequest) newDelivery(req *exchange.Request) *delivery {
 	d := newDelivery(v.cfg, v.isolation, v.svc, v.state, req)
-	d.endsWithClient = v.r.ProtoMajor > 1
+	d.endsWithClient, d.turn = v.r.ProtoMajor > 1, v.turn
+	if v.turn != nil {
+		d.start = d.start.Add(-v.turn.waited)
+	}
 	return d
 }
 

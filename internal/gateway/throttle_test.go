@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -67,9 +66,9 @@ func TestTheExcessIsRefusedAtTheGatewayAndCountsAsNoDemand(t *testing.T) {
 		if answered < 2900 || forwarded > answered*5/4 || c.counted.Load() != answered {
 			t.Errorf("of %d writes, %d were forwarded, %d answered and %d counted", sent, forwarded, answered, c.counted.Load())
 		}
-		for _, seconds := range []string{"1", "2", "3"} {
-			if _, ok := c.retryAfter.Load(seconds); !ok {
-				t.Errorf("no client was told to retry after %s s", seconds)
+		for seconds := range c.retryAfter.Range {
+			if seconds != "1" {
+				t.Errorf("a write was told to retry after %s s", seconds)
 			}
 		}
 		if sent, _, answered := c.offer(800, time.Second); answered != sent {
@@ -105,41 +104,18 @@ func TestAWindowThatBeginsAsLongAsTheQueueSoonKeepsItShort(t *testing.T) {
 	})
 }
 
-func TestANodeThatCannotKeepUpRefusesThoughNoMemberDoes(t *testing.T) {
+// It may be a relay's, or a thin link's. No window would shorten it.
+func TestADelayThatNothingExplainsGetsNobodyRefused(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		var runQueue, takes, told atomic.Int64
-		c := &crowd{world: newWorld(t, func(cfg *Config) {
-			cfg.RunQueue = func() int { return int(runQueue.Load()) }
-			cfg.Saturated = func(_ id.Service, primary id.Node) {
-				if primary == "a" {
-					told.Add(1)
-				}
-			}
-		})}
-		c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-			<-time.After(time.Duration(takes.Load()))
-			return primaryAt("a", 1)(ctx, req)
-		})
-		for _, phase := range []struct {
-			name             string
-			runQueue, rate   int
-			length, takes    time.Duration
-			wantsSomeRefused bool
-		}{
-			{"a new primary's backlog", longRunQueue, 200, backlogTime * 3 / 4, time.Second, false},
-			{"a backlog on an idle node", 0, 1000, time.Second, time.Second, false},
-			{"a short burst", longRunQueue, 2000, saturatedAfter * 3 / 4, time.Second, false},
-			{"a small service on a saturated node", longRunQueue, 40, 2 * time.Second, time.Second, false},
-			{"a large one", longRunQueue, 1000, time.Second, time.Second, true},
-			{"afterwards", 0, 1000, time.Second, 10 * ms, false},
-		} {
-			runQueue.Store(int64(phase.runQueue))
-			takes.Store(int64(phase.takes))
-			if sent, _, answered := c.offer(phase.rate, phase.length); (answered < sent) != phase.wantsSomeRefused {
-				t.Errorf("%s: %d of %d were answered", phase.name, answered, sent)
-			}
-			if n := told.Swap(0); (n == 1) != phase.wantsSomeRefused {
-				t.Errorf("%s: the primary was told %d times", phase.name, n)
+		c := newCrowd(t)
+		for _, takes := range []time.Duration{10 * ms, time.Second} {
+			c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				<-time.After(takes)
+				return primaryAt("a", 1)(ctx, req)
+			})
+			began := time.Now()
+			if sent, _, answered := c.offer(500, 3*time.Second); answered < sent || time.Since(began) > 3*time.Second+takes {
+				t.Errorf("%d of %d were answered, in %v", answered, sent, time.Since(began))
 			}
 		}
 	})
@@ -158,7 +134,7 @@ func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.
 		if took := time.Since(began); took != time.Second+hangUpGrace || w.path() != "a" {
 			t.Errorf("the write was given up after %v", took)
 		}
-		if w.services["shop"].writes.window != 0 {
+		if w.services["shop"].writes.window.IsOn() {
 			t.Error("a client that left was taken for an overload")
 		}
 	})
@@ -178,7 +154,7 @@ func TestAWindowThatOneClientsPollsHaveFilledKeepsNobodyElseOut(t *testing.T) {
 		})
 		var polls sync.WaitGroup
 		defer polls.Wait()
-		for range 2 * manyRequests {
+		for range 128 {
 			polls.Go(func() { w.do(postFrom("192.0.2.66", "/poll")) })
 		}
 		<-time.After(time.Second)
@@ -186,7 +162,9 @@ func TestAWindowThatOneClientsPollsHaveFilledKeepsNobodyElseOut(t *testing.T) {
 			w.do(postFrom("192.0.2.66", "/refused"))
 		}
 		for range 20 {
-			polls.Go(func() { w.do(postFrom("192.0.2.66", "/poll")) }) // It takes any room that the window gains.
+			for range 200 { // These take any room that the window gains.
+				polls.Go(func() { w.do(postFrom("192.0.2.66", "/poll")) })
+			}
 			<-time.After(ms)
 			expect(t, w.do(postFrom("192.0.2.66", "/")), http.StatusServiceUnavailable, exchange.Overloaded)
 			if w.Refuse(nil, postFrom("192.0.2.1", "/")) != nil {
@@ -207,23 +185,13 @@ func TestOneClientsFloodOfASmallAppKeepsNobodyElseOut(t *testing.T) {
 				answered++
 			}
 		}
-		if answered < sent*4/5 {
+		if answered < sent {
 			t.Errorf("%d of the other client's %d writes were answered", answered, sent)
 		}
 	})
 }
 
 func TestOneClientsFloodGetsNoneOfAnothersRequestsRefused(t *testing.T) {
-	if !testkit.KnownBug(t, "writes were refused") {
-		writeSteadilyBesideAFlood(t, 0)
-	}
-}
-
-func TestOneClientsFloodLeavesABusyClientMostOfItsRequests(t *testing.T) {
-	writeSteadilyBesideAFlood(t, 1.0/3)
-}
-
-func writeSteadilyBesideAFlood(t *testing.T, mostRefused float64) {
 	besideAFlood(t, func(t *testing.T, w *world) {
 		const sent = 256 // at two fifths of the app's pace
 		var writes sync.WaitGroup
@@ -237,7 +205,7 @@ func writeSteadilyBesideAFlood(t *testing.T, mostRefused float64) {
 			})
 		}
 		writes.Wait()
-		if float64(refused.Load()) > mostRefused*sent {
+		if refused.Load() > 0 {
 			t.Errorf("%d of the other client's %d writes were refused", refused.Load(), sent)
 		}
 	})
@@ -246,7 +214,7 @@ func writeSteadilyBesideAFlood(t *testing.T, mostRefused float64) {
 // besideAFlood runs a test while one client sends 1,000 writes a second to an app that answers 160.
 func besideAFlood(t *testing.T, test func(*testing.T, *world)) {
 	testkit.Bubble(t, func(t *testing.T) {
-		w, room := newWorld(t), make(chan struct{}, manyRequests/4)
+		w, room := newWorld(t), make(chan struct{}, 16)
 		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 			select {
 			case room <- struct{}{}:

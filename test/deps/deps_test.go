@@ -20,6 +20,7 @@ var rules = []struct {
 	{"internal/consensus/", "consensus knows nothing of files or containers", []string{"internal/state", "internal/container", "internal/replica"}},
 	{"internal/consensus/group", "the group does no I/O and reads no clock, so that it can be simulated", []string{"internal/peer", "internal/bootclock", "internal/consensus/driver"}},
 	{"internal/state/delta", "the codec is pure", []string{"internal/state/volume", "internal/disk"}},
+	{"internal/gateway/window", "the window is pure", []string{"internal/exchange", "internal/peer"}},
 	{"internal/gateway/balance", "the balancer is pure", []string{"internal/exchange", "internal/peer"}},
 	{"internal/control/mover", "the mover is pure", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
 	{"internal/control/placement", "the planner is pure, so that it can be simulated", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},

@@ -16,8 +16,8 @@ import (
 // Method tells a service's primary that the caller's gateway is refusing its requests for want of CPU.
 const Method = "replica.gateway-overloaded"
 
-// DesertedMethod tells it that the gateway is refusing them because clients leave before they are answered.
-const DesertedMethod = "replica.gateway-deserted"
+// RefusingMethod tells it that the gateway is refusing them because the service is behind.
+const RefusingMethod = "replica.gateway-deserted"
 
 // Teller returns a function that calls one of those methods, without waiting. A gateway does so every second
 // for as long as it refuses, so a failure is ignored.

@@ -94,8 +94,8 @@ func TestLongPollsThatTheirClientsLeaveAreNoOverload(t *testing.T) {
 }
 
 // Polls are left at 50 a second, at a service that is otherwise idle. Then a visitor asks for 20 files at once.
-func TestOnlyACrowdThatKeepsLeavingGetsOthersRefused(t *testing.T) {
-	for deserters, wantRefusals := range map[int]bool{1: false, 5: false, 200: true} {
+func TestPollsThatAreLeftGetNoOtherClientRefused(t *testing.T) {
+	for _, deserters := range []int{1, 5, 200} {
 		testkit.Bubble(t, func(t *testing.T) {
 			w := newWorld(t)
 			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -126,7 +126,7 @@ func TestOnlyACrowdThatKeepsLeavingGetsOthersRefused(t *testing.T) {
 				})
 			}
 			clients.Wait()
-			if refusals.Load() > 0 != wantRefusals {
+			if refusals.Load() > 0 {
 				t.Errorf("beside %d clients that leave, %d files were refused", deserters, refusals.Load())
 			}
 		})
@@ -137,7 +137,7 @@ func TestOnlyACrowdThatKeepsLeavingGetsOthersRefused(t *testing.T) {
 func TestAFewClientsThatLeaveDoNotKeepAnOverloadGoing(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		var reports, refusals atomic.Int64
-		w := newWorld(t, func(cfg *Config) { cfg.Deserted = func(id.Service, id.Node) { reports.Add(1) } })
+		w := newWorld(t, func(cfg *Config) { cfg.Refusing = func(id.Service, id.Node) { reports.Add(1) } })
 		answerAfter := func(wait time.Duration) {
 			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 				if !notify.Sleep(ctx, wait) {

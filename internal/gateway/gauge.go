@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/gateway/window"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// Behind longRunQueue goroutines, each step of a request or of a commit waits for several milliseconds.
+	longRunQueue = 128
+	// The run queue is looked at every sampleInterval at most. Once it has been long, the node is starved for starvedFor.
+	sampleInterval, starvedFor = 10 * time.Millisecond, time.Second
+	// A request that takes less than starvedDelay is no reason to look.
+	starvedDelay = 50 * time.Millisecond
+	// crowdedNode is how many requests must be in flight before small services are taken for the cause of that.
+	crowdedNode = 256
+	// highPressure is that of a node whose processors are over nine tenths busy.
+	highPressure exchange.Pressure = 200
+)
+
+// gauge turns a service's answers into the record of load that its windows go by, and reports their refusals.
+// It is safe for concurrent use.
+type gauge struct {
+	cfg     *Config
+	cpu     *cpuWatch
+	service id.Service
+	route   *route
+	reports rate.Sometimes
+	// starvedAt is when a refusal was last put down to this node, by [route.now].
+	starvedAt atomic.Int64
+}
+
+// outcomeOf takes an attempt that has been answered. allowance is a wait that the request has asked for.
+func (g *gauge) outcomeOf(o outcome, allowance time.Duration) window.Outcome {
+	outcome := window.Outcome{
+		Fate: window.Answered, Took: o.took, Queue: min(max(o.answer.Timing.Queue-allowance, 0), o.took),
+		IsUnderPressure: o.answer.Pressure >= highPressure,
+	}
+	if o.target.node != g.cfg.Self {
+		outcome.Trip = g.cfg.Peers.RTT(o.target.node)
+	}
+	return outcome
+}
+
+// report tells the service's primary that this gateway is refusing its requests, since no member may know.
+func (g *gauge) report() {
+	tell := g.cfg.Refusing
+	if g.cpu.isStarved() {
+		tell = g.cfg.Saturated
+		g.starvedAt.Store(int64(g.route.now()))
+	}
+	if tell != nil {
+		tell(g.service, g.route.primaryNode())
+	}
+}
+
+// isToBlame reports whether this node's own shortage of CPU has lately had requests refused.
+func (g *gauge) isToBlame() bool {
+	at := time.Duration(g.starvedAt.Load())
+	return at != 0 && g.route.now()-at < reportedFor
+}
+
+// cpuWatch tells whether the node's own process is far behind. It is safe for concurrent use.
+type cpuWatch struct {
+	runQueue func() int // nil if it is not known
+	began    time.Time
+	// These are times since began.
+	sampleAt, starvedUntil atomic.Int64
+	// inFlight counts the requests of all windows, and windows those that have any.
+	inFlight, windows atomic.Int64
+}
+
+// count takes a change in what one window has in flight.
+func (c *cpuWatch) count(before, after int) {
+	if before != after {
+		c.inFlight.Add(int64(after - before))
+		c.windows.Add(int64(min(after, 1) - min(before, 1)))
+	}
+}
+
+// isCrowdedBy reports whether a window with so many in flight has at least half of an equal share of a crowd.
+func (c *cpuWatch) isCrowdedBy(inFlight int) bool {
+	all := c.inFlight.Load()
+	return all >= crowdedNode && 2*int64(inFlight)*c.windows.Load() >= all
+}
+
+func (c *cpuWatch) isStarved() bool {
+	now, due := time.Since(c.began), c.sampleAt.Load()
+	isDue := c.runQueue != nil && int64(now) >= due && c.sampleAt.CompareAndSwap(due, int64(now+sampleInterval))
+	if isDue && c.runQueue() >= longRunQueue {
+		c.starvedUntil.Store(int64(now + starvedFor))
+	}
+	return int64(now) < c.starvedUntil.Load()
+}

@@ -1,0 +1,224 @@
+package window
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A round lasts for roundTime and leastSamples, or for longestRound. It keeps mostSamples delays.
+	roundTime, longestRound   = 100 * time.Millisecond, time.Second
+	leastSamples, mostSamples = 8, 32
+	// There is a queue beyond the gateway once three answers in four have had a longDelay, for two rounds in a row.
+	longDelay = 150 * time.Millisecond
+	// ReadDelay and WriteDelay are the queue that a window allows there, so that the service never waits for work.
+	// Where the two kinds compete, the one with the longer delay wins.
+	ReadDelay, WriteDelay = 80 * time.Millisecond, 120 * time.Millisecond
+	// A backlog may fill only one part in backlogShare of that.
+	backlogShare = 3
+	// Fewer than manyRequests in flight seldom harm anybody, and a window is at least half as large. Once there is
+	// evidence of harm, it may be as small as fewRequests.
+	manyRequests, fewRequests = 64, 2
+	// Clients that leave show a queue only if no answer has been prompt for abandonedAfter. They may be polling.
+	abandonedAfter = 3 * time.Second
+	// strictFor follows a time in which clients have left or were refused. It outlasts their retries.
+	strictFor = 5 * time.Second
+	// memory is the time over which the rate is averaged.
+	memory = 400 * time.Millisecond
+	// The ceiling falls by perRefusal and rises by perAnswer, so it is steady when one request in twelve is refused.
+	perRefusal, perAnswer = 0.5, 0.04
+	// The usual work falls over quickRounds, and rises over slowRounds.
+	quickRounds, slowRounds = 4, 128
+)
+
+// Fate is what became of a request that was sent.
+type Fate int
+
+const (
+	// Failed says nothing of the load.
+	Failed Fate = iota
+	// Answered is by the app.
+	Answered
+	// Refused is by a member, as overloaded.
+	Refused
+	// Abandoned is by its client, while the service had a working primary.
+	Abandoned
+)
+
+// Outcome is the record of load that one request brings back.
+type Outcome struct {
+	Fate Fate
+	// Took is the time of its last attempt, of which Trip was the distance, and Queue a wait in a member's queue.
+	// The rest is its work: the app, the commit, and whatever else.
+	Took, Trip, Queue time.Duration
+	// IsUnderPressure says that the member's node or the gateway's is short of CPU.
+	IsUnderPressure bool
+	// IsCrowding says that the gateway's node is far behind, and that this window is among the cause.
+	IsCrowding bool
+}
+
+// limit sizes the window by Little's law: the rate of answers, times what each may take.
+//
+// While the delay is below its target, the window so comes out larger than what is in flight, and above it smaller.
+type limit struct {
+	target time.Duration
+	// rate is in answers a second, and ownTime is the mean time of a request outside any member's queue.
+	rate    float64
+	ownTime time.Duration
+	// Requests also queue unseen: inside the app, for a processor, or on a link. usualWork is what their work takes
+	// without that, and inflation is the rest. It counts as delay only while there is other evidence of a queue, since
+	// it may as well come from a further quorum or a slow server that the app calls.
+	usualWork, inflation time.Duration
+	// Until strictUntil, clients that have left or were refused are such evidence.
+	strictUntil time.Duration
+	// spread is how far the mean delay is above its lower quartile. A queue delays every request, so this part may
+	// come from stalls.
+	spread time.Duration
+	// isLoose allows for inflation and spread, on the guess that no smaller window would shorten them.
+	isLoose bool
+	// stuck is how many requests in flight the answers do not account for, such as polls that their clients will leave.
+	stuck float64
+
+	lateRounds           int
+	hadAnswers           bool
+	answeredAt, promptAt time.Duration
+	isCrowding           bool
+	// ceiling, unless it is zero, is about what members have shown that they take without refusing.
+	ceiling   float64
+	refusedAt time.Duration
+
+	round round
+}
+
+type round struct {
+	began, sampledAt time.Duration
+	// busy leaves out most of any long gap between samples, so that a stall does not lower the rate.
+	busy             time.Duration
+	answers, samples int
+	// These are sums over the answers.
+	own, work, inflation, delay time.Duration
+	inFlight                    int
+	delays                      [mostSamples]time.Duration
+}
+
+// note takes an outcome, beside which so many requests count as in flight.
+// It reports whether that completes the proof of a queue.
+func (l *limit) note(now time.Duration, o Outcome, inFlight int, isCalm bool) bool {
+	r, delay := &l.round, o.Took
+	switch {
+	case o.Fate == Answered:
+		delay = l.noteAnswer(now, o, inFlight)
+	case o.Fate != Abandoned, o.Took < longDelay, now-l.promptAt < abandonedAfter:
+		return false
+	}
+	r.delays[r.samples%mostSamples], l.isCrowding = delay, o.IsCrowding
+	r.samples, r.busy, r.sampledAt = r.samples+1, r.busy+min(now-r.sampledAt, 2*roundTime), now
+	if r.busy < roundTime || r.samples < leastSamples && now-r.began < longestRound {
+		return false
+	}
+	l.endRound(isCalm)
+	l.round = round{began: now, sampledAt: now}
+	return l.lateRounds >= 2
+}
+
+// noteAnswer returns the answer's delay, inflation included.
+func (l *limit) noteAnswer(now time.Duration, o Outcome, inFlight int) time.Duration {
+	r, delay, own := &l.round, min(o.Queue, countedFor), min(o.Took-o.Queue, countedFor)
+	work := max(own-o.Trip, 1)
+	r.answers, r.inFlight = r.answers+1, r.inFlight+inFlight
+	r.own, r.work, r.delay = r.own+own, r.work+work, r.delay+delay
+	if l.usualWork > 0 && (o.IsUnderPressure || now < l.strictUntil) {
+		r.inflation += work - l.usualWork
+		delay += max(work-l.usualWork, 0)
+	}
+	if l.ceiling > 0 && l.ceiling <= 2*float64(inFlight+1) { // One that is not reached earns nothing.
+		l.ceiling += perAnswer
+		if now-l.refusedAt > period {
+			l.ceiling += perRefusal
+		}
+	}
+	l.answeredAt = now
+	if delay < longDelay {
+		l.promptAt = now
+	}
+	return delay
+}
+
+// noteRefusal takes a member's, beside which so many requests count as in flight.
+func (l *limit) noteRefusal(now time.Duration, inFlight int) {
+	l.ceiling = max(cmp.Or(l.ceiling, float64(inFlight+1))-perRefusal, fewRequests)
+	l.refusedAt = now
+}
+
+func (l *limit) endRound(isCalm bool) {
+	r := &l.round
+	delays := r.delays[:min(r.samples, mostSamples)]
+	slices.Sort(delays)
+	quartile := delays[len(delays)/4]
+	l.lateRounds++
+	if quartile < longDelay {
+		l.lateRounds = 0
+	}
+	rate, weight := float64(r.answers)/r.busy.Seconds(), min(float64(r.busy)/float64(memory), 1)
+	hasRoom := delays[len(delays)*3/4] < l.backlogDelay()
+	if hasRoom && rate > l.rate { // The service may be able to do far more.
+		weight = 1
+	}
+	l.rate += weight * (rate - l.rate)
+	l.stuck, l.hadAnswers = l.stuck/2, r.answers > 0
+	if r.answers == 0 {
+		return
+	}
+	n := time.Duration(r.answers)
+	l.ownTime += (r.own/n - l.ownTime) / 2
+	l.inflation += (max(r.inflation/n, 0) - l.inflation) / 2
+	l.spread += (max(r.delay/n-quartile, 0) - l.spread) / 2
+	if hasRoom {
+		l.stuck = max(float64(r.inFlight)/float64(r.answers)-l.rate*((r.own+r.delay)/n).Seconds(), 0)
+	}
+	l.learnUsualWork(r.work/n, isCalm)
+}
+
+func (l *limit) learnUsualWork(work time.Duration, isCalm bool) {
+	switch isSmallest := l.round.inFlight <= fewRequests*l.round.answers; {
+	case l.usualWork == 0:
+		l.usualWork = work
+	case work < l.usualWork, isSmallest && !isCalm: // No smaller window would shorten it.
+		l.usualWork += (work - l.usualWork) / quickRounds
+	case isCalm:
+		l.usualWork += (work - l.usualWork) / slowRounds
+	}
+}
+
+// freshDelay grows with the distance and the app's own time, or a window would need many such trips to grow.
+func (l *limit) freshDelay() time.Duration { return max(l.target, (l.ownTime-l.inflation)/4) }
+
+func (l *limit) backlogDelay() time.Duration { return l.freshDelay() / backlogShare }
+
+// size returns the window for a delay.
+// The square root of that queue is added, so that gateways with small shares gain on the others.
+func (l *limit) size(now, delay time.Duration, isOverloaded bool) int {
+	least := manyRequests / 2
+	if isOverloaded || l.leastToHold(now) < manyRequests {
+		least = fewRequests
+	}
+	each := l.ownTime - l.inflation + delay
+	if l.isLoose {
+		each += min(l.inflation+l.spread, longDelay) // Unbounded, they would grow with the window.
+	}
+	size := l.stuck + l.rate*max(each, delay).Seconds()
+	return int(min(max(size+1+math.Sqrt(l.rate*delay.Seconds()), float64(least)), cmp.Or(l.ceiling, math.Inf(1))))
+}
+
+// leastToHold returns how many requests must be in flight for a delay to turn the window on.
+func (l *limit) leastToHold(now time.Duration) int {
+	switch {
+	case l.isCrowding:
+		return fewRequests
+	case now < l.strictUntil && l.hadAnswers:
+		return manyRequests / 8
+	}
+	return manyRequests
+}

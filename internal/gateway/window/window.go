@@ -1,0 +1,397 @@
+// Package window decides when a gateway sends a request on, and when it refuses one.
+//
+// Ordinarily every request is sent at once. When answers show that requests are queueing beyond the gateway, whether
+// for the app, a processor or a link, only a window of them may be in flight: enough to keep the service busy, and few
+// enough that they are answered while their clients still wait (limit.go). The rest wait here, where they cost least.
+//
+//   - Clients take turns (package line), and one that has less than an equal share of the window does not wait at all.
+//   - A request that has waited for long joins the backlog, which gets the room that new requests leave. So after a
+//     failover, waits are normal again as soon as the service is back, and not only when the backlog is gone.
+//   - If demand has outgrown the service (demand.go), there is no backlog. The excess is refused as it arrives.
+//
+// The package is pure: it reads no clock and starts no goroutine. Nothing in it is safe for concurrent use.
+package window
+
+import (
+	"math"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/fair/line"
+)
+
+// Never is the time of something that is not due.
+const Never = time.Duration(math.MaxInt64)
+
+const (
+	// MaxWait is how long a request may wait in a backlog. From overdueAfter it goes before new requests.
+	MaxWait, overdueAfter = 10 * time.Second, 8 * time.Second
+	// A request joins the backlog after freshFor, or after briefWait if there is one already. In an overload it is
+	// refused after freshFor instead, which must be below most clients' patience.
+	freshFor, briefWait = 250 * time.Millisecond, 30 * time.Millisecond
+	// In an overload the queue holds what the service answers in usualWait.
+	usualWait = 50 * time.Millisecond
+	// A request counts against the window for countedFor at most, so that long polls cannot fill it.
+	countedFor = time.Second
+	// After a member's refusal, nothing is sent until an answer shows that there is room, or for refusalPause.
+	refusalPause = 50 * time.Millisecond
+	// A window is lifted once it has not been needed for calmAfter, or nothing has shown an overload for silentAfter.
+	calmAfter, silentAfter = time.Second, 5 * time.Second
+)
+
+type stage int
+
+const (
+	outside stage = iota
+	fresh
+	backlogged
+	counted
+	uncounted
+)
+
+// Request is one request's place, first in the queue and then in flight. The zero value is ready for [Window.Enter].
+type Request struct {
+	// Tell is given the decision on a request that has had to wait. It may neither block nor call the Window.
+	Tell func(admitted bool)
+
+	place  line.Place[*Request]
+	stage  stage
+	sentAt time.Duration
+}
+
+// Window is the admission of one kind of request to one service. Times are on any monotonic clock.
+type Window struct {
+	// line has the fresh requests that wait, and counts those in flight.
+	line *line.Line[*Request]
+	// backlog and sent are oldest first. They keep requests that have gone on to another stage, until those come first.
+	backlog, sent       []*Request
+	backlogged, counted int
+	// inFlight also has those that count no longer.
+	inFlight int
+
+	limit  limit
+	demand demand
+	flood  flood
+
+	isOn bool
+	// neededAt is when it last kept a request waiting or out, and provenAt when the last sign of a queue beyond it came.
+	neededAt, provenAt time.Duration
+	pausedUntil        time.Duration
+}
+
+// New returns a window that is lifted. target is [ReadDelay] or [WriteDelay].
+func New(target time.Duration) *Window {
+	return &Window{line: line.New[*Request](), limit: limit{target: target}}
+}
+
+// IsOn reports whether requests may have to wait.
+func (w *Window) IsOn() bool { return w.isOn }
+
+// IsOverloaded reports whether the excess is being refused.
+func (w *Window) IsOverloaded() bool { return w.isOn && w.demand.isTooHigh }
+
+// IsFull reports whether a client's next request is to be refused. If the caller refuses it, it calls [Window.Refuse].
+func (w *Window) IsFull(now time.Duration, client string) bool {
+	w.advance(now)
+	if !w.IsOverloaded() || w.hasRoom(now, client) {
+		return false
+	}
+	isLong := float64(w.line.Len()) > w.limit.rate*usualWait.Seconds()
+	return isLong && (w.flood.isFrom(now, client) || w.line.Crowds(client))
+}
+
+// Refuse counts a request that is refused as it arrives.
+func (w *Window) Refuse(now time.Duration, client string) {
+	w.flood.note(now, client)
+	w.demand.arrivals++
+	w.neededAt, w.demand.refusedAt = now, now
+}
+
+// IsBesideFlood reports whether another client is sending most of the requests.
+func (w *Window) IsBesideFlood(now time.Duration, client string) bool {
+	return w.flood.exists(now) && client != w.flood.client
+}
+
+// Excess returns how many requests have lately come for each that was answered.
+func (w *Window) Excess() float64 { return w.demand.perAnswer }
+
+// Enter takes a new request, and reports whether it may be sent at once. If not, it is told later, unless it is
+// cancelled. Each request that is sent must [Window.Leave].
+func (w *Window) Enter(now time.Duration, r *Request, client string) bool {
+	w.advance(now)
+	w.flood.note(now, client)
+	w.demand.arrivals++
+	r.place = line.Place[*Request]{Request: r, Client: client, Arrived: now}
+	if w.hasRoom(now, client) {
+		w.send(now, r)
+		return true
+	}
+	w.join(now, r)
+	return false
+}
+
+// Resend has a new Request stand for one that a member has refused. It goes first when there is room.
+func (w *Window) Resend(now time.Duration, r, refused *Request) {
+	r.place = line.Place[*Request]{Request: r, Client: refused.place.Client, Arrived: now}
+	if w.line.Len() > 0 {
+		r.place.Arrived = max(w.line.Oldest().Arrived-1, now-freshFor+2*refusalPause)
+	}
+	w.join(now, r)
+}
+
+// Pass sends a waiting request whatever the window.
+func (w *Window) Pass(now time.Duration, r *Request) { w.send(now, r) }
+
+// Cancel ends a request that is waiting, and reports whether it was.
+func (w *Window) Cancel(r *Request) bool {
+	wasWaiting := w.remove(r)
+	if wasWaiting {
+		w.demand.cancelled++
+	}
+	return wasWaiting
+}
+
+func (w *Window) remove(r *Request) bool {
+	switch r.stage {
+	case fresh:
+		w.line.Leave(&r.place)
+	case backlogged:
+		w.backlogged--
+	default:
+		return false
+	}
+	r.stage = outside
+	return true
+}
+
+// Leave ends a request's flight. The caller then calls [Window.Tick].
+func (w *Window) Leave(now time.Duration, r *Request, o Outcome) {
+	if r.stage == counted {
+		w.uncount(r)
+	}
+	r.stage = outside
+	w.inFlight--
+	switch o.Fate {
+	case Answered:
+		w.demand.answers++
+		w.pausedUntil = 0
+	case Refused:
+		w.turnOn(now)
+		w.limit.noteRefusal(now, w.counted)
+		w.pausedUntil, w.demand.isTooHigh, w.demand.refusedAt = now+refusalPause, true, now
+	case Abandoned:
+		w.demand.abandoned++
+	case Failed:
+	}
+	if w.limit.note(now, o, w.counted, !w.isOn) && (w.isOn || w.inFlight >= w.limit.leastToHold(now)) {
+		w.turnOn(now)
+	}
+}
+
+func (w *Window) turnOn(now time.Duration) {
+	if !w.isOn {
+		w.demand.beginHolding(now)
+		w.limit.isLoose, w.limit.ceiling = false, 0
+	}
+	w.isOn, w.provenAt, w.neededAt = true, now, now
+}
+
+// Tick tells the waiting requests whose time has come.
+func (w *Window) Tick(now time.Duration) {
+	w.advance(now)
+	for {
+		switch oldest := w.oldestBacklogged(); {
+		case oldest != nil && w.isOn && (w.demand.isTooHigh || now-oldest.place.Arrived >= MaxWait):
+			w.demand.isTooHigh = true
+			w.turnAway(now, oldest)
+		case oldest != nil && w.takesBacklog(now, oldest):
+			next := oldest
+			if w.demand.isImpatient && now-oldest.place.Arrived < overdueAfter {
+				next = w.newestBacklogged() // The oldest is about to be left, and its answer would be wasted.
+			}
+			w.send(now, next)
+			next.Tell(true)
+		case w.line.Len() > 0 && w.isOpen(now, w.allowedFor(now, w.line.Next().Client)):
+			next := w.line.Next().Request
+			w.send(now, next)
+			next.Tell(true)
+		case w.line.Len() > 0 && now >= w.staleAt():
+			w.setBack(now, w.line.Oldest().Request)
+		default:
+			return
+		}
+	}
+}
+
+// TickAt returns when Tick must be called, if nothing else happens first.
+func (w *Window) TickAt(now time.Duration) time.Duration {
+	switch {
+	case w.Waiting() == 0:
+		return Never
+	case w.line.Len() == 0:
+		return now + refusalPause
+	}
+	return min(now+refusalPause, w.staleAt())
+}
+
+// InFlight returns how many requests have been sent, and have not left.
+func (w *Window) InFlight() int { return w.inFlight }
+
+// Waiting returns the length of the queue.
+func (w *Window) Waiting() int { return w.line.Len() + w.backlogged }
+
+// advance brings all up to date that time alone changes.
+func (w *Window) advance(now time.Duration) {
+	for len(w.sent) > 0 && (w.sent[0].stage != counted || now-w.sent[0].sentAt >= countedFor) {
+		if w.sent[0].stage == counted {
+			w.uncount(w.sent[0])
+		}
+		w.sent[0], w.sent = nil, w.sent[1:]
+	}
+	switch w.demand.judge(now, w.Waiting(), w.limit.rate) {
+	case wasteful:
+		w.limit.isLoose, w.limit.strictUntil = false, now+strictFor
+	case fallingBehind:
+		w.limit.isLoose = !w.demand.isImpatient
+	case steady:
+	}
+	if w.demand.isTooHigh {
+		w.limit.isLoose, w.limit.strictUntil = false, now+strictFor
+	}
+	if w.Waiting() > 0 {
+		w.neededAt = now
+	}
+	if w.isOn && (now-w.neededAt >= calmAfter || now-max(w.provenAt, w.limit.answeredAt) >= silentAfter) {
+		w.Lift()
+	}
+}
+
+// Lift lets all requests go, at the next [Window.Tick].
+func (w *Window) Lift() { w.isOn, w.demand.isTooHigh = false, false }
+
+// IsPilingUp reports whether many requests are in flight, and a service that was answering promptly has just stopped.
+// One that takes longer is left out, since each trip that a window adds would cost it much.
+func (w *Window) IsPilingUp(now time.Duration) bool {
+	silence := now - w.limit.answeredAt
+	isKnownToBeQuick := w.demand.answeredFor >= provenAfter && w.limit.ownTime < longDelay
+	return !w.isOn && w.inFlight >= manyRequests && isKnownToBeQuick && longDelay < silence && silence < silentAfter
+}
+
+// ExpectBacklog turns the window on, so that the requests of an outage do not all reach the next primary at once.
+func (w *Window) ExpectBacklog(now time.Duration) {
+	w.turnOn(now)
+	w.demand.excusedUntil = now + failoverTime
+}
+
+func (w *Window) hasRoom(now time.Duration, client string) bool {
+	if !w.isOn {
+		return true
+	}
+	allowed := w.allowedFor(now, client)
+	if w.IsBesideFlood(now, client) {
+		return w.counted-w.line.Serving(w.flood.client) < allowed
+	}
+	if (w.line.Len() == 0 || w.counted == 0) && w.isOpen(now, allowed) {
+		return true
+	}
+	return w.line.Serving(client) < w.counted && w.line.FitsShare(client, allowed)
+}
+
+func (w *Window) isOpen(now time.Duration, allowed int) bool {
+	return !w.isOn || w.counted < allowed && now >= w.pausedUntil
+}
+
+// allowedFor returns the size of the window for a client's fresh requests.
+func (w *Window) allowedFor(now time.Duration, client string) int {
+	delay := w.limit.freshDelay()
+	if w.flood.isFrom(now, client) {
+		delay = w.limit.backlogDelay()
+	} else if w.flood.exists(now) {
+		return max(int(max(w.limit.rate, w.demand.best)*(min(w.limit.ownTime, 2*besideFlood)+besideFlood).Seconds()), manyRequests)
+	}
+	if oldest := w.oldestBacklogged(); oldest != nil {
+		delay += urgency(now - oldest.place.Arrived)
+	}
+	return w.limit.size(now, delay, w.demand.isTooHigh)
+}
+
+func (w *Window) takesBacklog(now time.Duration, oldest *Request) bool {
+	age := now - oldest.place.Arrived
+	if age >= overdueAfter {
+		return w.isOpen(now, w.allowedFor(now, oldest.place.Client))
+	}
+	return w.line.Len() == 0 && w.isOpen(now, w.limit.size(now, w.limit.backlogDelay()+urgency(age), false))
+}
+
+// urgency is the further delay that is accepted for the sake of a backlog of that age. It is next to none for as long
+// as a failover's backlog lasts. Later it makes room even if no smaller window would shorten the delay.
+func urgency(age time.Duration) time.Duration {
+	share := float64(age) / float64(MaxWait)
+	return time.Duration(share * share * share * float64(time.Second))
+}
+
+func (w *Window) oldestBacklogged() *Request {
+	for len(w.backlog) > 0 && w.backlog[0].stage != backlogged {
+		w.backlog[0], w.backlog = nil, w.backlog[1:]
+	}
+	if len(w.backlog) == 0 {
+		return nil
+	}
+	return w.backlog[0]
+}
+
+// newestBacklogged needs a backlog.
+func (w *Window) newestBacklogged() *Request {
+	for last := len(w.backlog) - 1; w.backlog[last].stage != backlogged; last-- {
+		w.backlog[last], w.backlog = nil, w.backlog[:last]
+	}
+	return w.backlog[len(w.backlog)-1]
+}
+
+// staleAt returns when the oldest fresh request is so no longer.
+func (w *Window) staleAt() time.Duration {
+	if w.backlogged > 0 {
+		return w.line.Oldest().Arrived + briefWait
+	}
+	return w.line.Oldest().Arrived + freshFor
+}
+
+func (w *Window) join(now time.Duration, r *Request) {
+	r.stage, w.neededAt = fresh, now
+	w.line.Join(&r.place)
+}
+
+func (w *Window) setBack(now time.Duration, r *Request) {
+	switch {
+	case w.hasRoom(now, r.place.Client): // It has only waited behind a flood.
+		w.send(now, r)
+		r.Tell(true)
+	case w.demand.isTooHigh:
+		w.turnAway(now, r)
+	default:
+		w.line.Leave(&r.place)
+		r.stage, w.backlog = backlogged, append(w.backlog, r)
+		w.backlogged++
+	}
+}
+
+func (w *Window) turnAway(now time.Duration, r *Request) {
+	w.remove(r)
+	w.demand.refusedAt = now
+	r.Tell(false)
+}
+
+func (w *Window) send(now time.Duration, r *Request) {
+	if r.stage == backlogged {
+		w.backlogged--
+	}
+	w.line.Serve(&r.place)
+	r.stage, r.sentAt, w.sent = counted, now, append(w.sent, r)
+	w.counted++
+	w.inFlight++
+}
+
+func (w *Window) uncount(r *Request) {
+	w.line.Done(&r.place)
+	r.stage = uncounted
+	w.counted--
+}

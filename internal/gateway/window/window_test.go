@@ -1,0 +1,178 @@
+package window
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+var seeds = flag.Uint64("seeds", 2, "how many each model is run with")
+
+var near = []time.Duration{0, 10 * ms, 20 * ms}
+
+var services = map[string]service{
+	"short of CPU": {cpu: ms, workers: 8, work: ms, trips: near},
+	"far away":     {cpu: ms, workers: 8, work: ms, trips: []time.Duration{0, 80 * ms, 170 * ms}},
+	"one lock":     {cpu: ms / 10, workers: 1, work: 2 * ms, trips: near},
+	"a slow lock":  {cpu: ms / 10, workers: 1, work: 20 * ms, trips: near},
+	"calls out":    {cpu: ms / 10, workers: 50, work: 100 * ms, trips: near},
+}
+
+func forEachModel(t *testing.T, test func(*testing.T, *model)) {
+	t.Parallel()
+	for name, s := range services {
+		for kind, isImpatient := range map[string]bool{"patient": false, "impatient": true} {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				t.Parallel()
+				for seed := range *seeds {
+					t.Log("seed", seed)
+					m := newModel(s, seed)
+					m.isImpatient = isImpatient
+					m.lane.ExpectBacklog(0)
+					test(t, m)
+				}
+			})
+		}
+	}
+}
+
+func TestAnOverloadIsRefusedPromptlyAndCostsLittle(t *testing.T) {
+	forEachModel(t, func(t *testing.T, m *model) {
+		m.patience = 3 * time.Second
+		m.offer(0.7, 10*time.Second)
+		// At four times its capacity, a tenth of the processor goes to refusals.
+		for _, phase := range []struct{ share, leastUseful float64 }{{1.5, 0.9}, {4, 0.85}} {
+			began := m.offer(phase.share, 6*time.Second)
+			m.refusedAfter = nil
+			m.offer(phase.share, 4*time.Second)
+			useful, refusedAfter := m.usefulShare(began+2*time.Second, m.Now), quantile(0.9, m.refusedAfter)
+			ended := m.offer(0.7, 10*time.Second)
+			m.RunUntil(m.Now + time.Second)
+			after := m.wait(0.95, ended+5*time.Second, m.Now)
+			t.Logf("at %g×, %.0f%% is useful, and a refusal takes %v; then p95 is %v",
+				phase.share, 100*useful, refusedAfter, after)
+			if useful < phase.leastUseful || len(m.refusedAfter) == 0 || max(refusedAfter, after) > time.Second {
+				t.Fail()
+			}
+		}
+	})
+}
+
+func TestAFailoverAtFourFifthsOfCapacityIsSoonOver(t *testing.T) {
+	forEachModel(t, func(t *testing.T, m *model) {
+		if m.work != services["a slow lock"].work { // That has a test of its own.
+			failOverAtFourFifths(t, m)
+		}
+	})
+}
+
+func TestASlowAppsFailoverIsSoonOverThoughItsClientsLeave(t *testing.T) {
+	if !testkit.KnownBug(t, "waits are normal after") {
+		m := newModel(services["a slow lock"], 0)
+		m.isImpatient = true
+		failOverAtFourFifths(t, m)
+	}
+}
+
+func failOverAtFourFifths(t *testing.T, m *model) {
+	m.offer(0.8, 15*time.Second)
+	m.failOver(time.Second)
+	fault := m.offer(0.8, 15*time.Second)
+	m.RunUntil(m.Now + 5*time.Second)
+	after, worst := m.normalAfter(fault, 15*time.Second, 100*ms), m.wait(1, fault, m.Now)
+	t.Logf("waits are normal after %v, the worst is %v, and %d are refused", after, worst, len(m.refusedAfter))
+	if after > 5*time.Second || worst > MaxWait || len(m.refusedAfter) > 0 {
+		t.Fail()
+	}
+}
+
+func TestAHostThatWithholdsAThirdGetsNobodyRefused(t *testing.T) {
+	forEachModel(t, func(t *testing.T, m *model) {
+		m.offer(0.5, 10*time.Second)
+		m.stall = 33 * ms
+		fault := m.offer(0.5, 10*time.Second)
+		m.RunUntil(m.Now + time.Second)
+		if after := m.normalAfter(fault, 10*time.Second, 2*m.stall); after > 0 || len(m.refusedAfter) > 0 {
+			t.Errorf("waits are normal after %v, and %d are refused", after, len(m.refusedAfter))
+		}
+	})
+}
+
+func TestPatientClientsAreRefusedNothingInASlowdown(t *testing.T) {
+	for seed := range *seeds {
+		m := newModel(services["short of CPU"], seed)
+		for range 3 {
+			m.offer(0.6, 8*time.Second)
+			m.stall = 70 * ms
+			m.offer(0.6, 3*time.Second)
+			m.stall = 0
+		}
+		if len(m.refusedAfter) > 0 {
+			t.Errorf("seed %d: %d are refused", seed, len(m.refusedAfter))
+		}
+	}
+}
+
+func TestAFloodGetsOnlyItsOwnRequestsRefused(t *testing.T) {
+	forEachModel(t, func(t *testing.T, m *model) {
+		began := floodBesideOthers(m)
+		if m.cpu == services["short of CPU"].cpu && m.isImpatient { // Its beginning has a test of its own.
+			began += 5 * time.Second
+		} else {
+			began += 3 * time.Second
+		}
+		expectOthersServed(t, m, began)
+	})
+}
+
+func TestAFloodThatSaturatesANodeGetsNoOtherRefusedAsItBegins(t *testing.T) {
+	if !testkit.KnownBug(t, "refusals were others'") {
+		m := newModel(services["far away"], 0)
+		m.isImpatient = true
+		expectOthersServed(t, m, floodBesideOthers(m))
+	}
+}
+
+// floodBesideOthers returns when the flood began.
+func floodBesideOthers(m *model) time.Duration {
+	m.patience = 3 * time.Second
+	m.offer(0.4, 5*time.Second)
+	m.schedule(3, 8*time.Second, "flood")
+	m.schedule(0.2, 8*time.Second, "office")
+	began := m.offer(0.2, 8*time.Second)
+	m.RunUntil(m.Now + 3*time.Second)
+	return began
+}
+
+func expectOthersServed(t *testing.T, m *model, from time.Duration) {
+	refused, worst := 0, time.Duration(0)
+	for _, j := range m.jobs {
+		if j.client != "flood" && j.due > from {
+			refused, worst = refused+j.refusals, max(worst, j.done-j.due)
+		}
+	}
+	if refused > 0 || worst > 3*time.Second || len(m.refusedAfter) == 0 {
+		t.Errorf("%d of the %d refusals were others', whose worst wait was %v", refused, len(m.refusedAfter), worst)
+	}
+}
+
+// Whatever happens, each request is told once, and nothing stays counted.
+func TestAWindowAccountsForEveryRequest(t *testing.T) {
+	forEachModel(t, func(t *testing.T, m *model) {
+		m.patience = 3 * time.Second
+		for range 8 {
+			m.stall = time.Duration(m.rng.IntN(2)*m.rng.IntN(90)) * ms
+			m.failOver(time.Duration(m.rng.IntN(2)*m.rng.IntN(7000)) * ms)
+			m.schedule(m.rng.Float64(), time.Second, "flood")
+			m.offer(0.01+2*m.rng.Float64(), time.Duration(m.rng.IntN(3000))*ms)
+		}
+		m.RunUntil(m.Now + time.Minute)
+		for _, w := range m.gateways {
+			if w.IsOn() || w.Waiting() != 0 || w.InFlight() != 0 || w.counted != 0 || len(w.sent)+len(w.backlog) > 0 {
+				t.Errorf("%d wait, %d are in flight, and %d are counted", w.Waiting(), w.InFlight(), w.counted)
+			}
+		}
+	})
+}
