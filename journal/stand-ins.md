@@ -25,6 +25,7 @@ After a founder's crash, two followers may both upload a base. None of this was 
 
 **What is left.** The pins are in memory. If every member with a copy restarts before any base is stored, the time until the next is a gap, which `archive check` reports. The present state is not affected.
 `TestARestartOfEveryCopyDuringTheFirstBaseLeavesNoGap` shows it. A deploy that waited for the base would not pass that test, since its writes are acknowledged during the upload. One that waited only for a while would help only small states, whose window is short.
+To try: have a follower take no checkpoint while it has a pin, and pin again as it opens its copy, before it replays the log. It would also have to keep on disk whether the service had been ready.
 
 ## The end
 

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
@@ -126,6 +127,33 @@ func TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall(t *testing.T)
 	agreed := failing.With(rig.Spec{"calls_at_start": true})
 	expectFailure(c, deployArgs(c, agreed, "--skip-rehearsal", "--force"), "goes on serving", "had called the outside")
 	s.Expect("200", "london-1", "GET /", "")
+}
+
+func TestAFailoverDoesNotStartTheOldReleaseOnTheWritesOfATrial(t *testing.T) {
+	if !runApart(t) {
+		return
+	}
+	serveOutside(t)
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome"))
+	s := c.Deploy(callerSpec().WithEnv("AT_START", tell("/old")), "--primary", "london")
+	hanging := callerSpec().WithEnv("AT_START", "add; "+tell("/charge"))
+	hanging = hanging.With(rig.Spec{"port": 9, "limits": rig.Spec{"start_timeout": "5s"}})
+	deploy := c.Command(t.Context(), deployArgs(c, hanging, "--skip-rehearsal")...)
+	c.Must(deploy.Start())
+	defer func() { _ = deploy.Wait() }() // It fails in one way or another.
+	c.Eventually("the new release's call", func() error {
+		if heard.of("/charge") == 0 {
+			return errors.New("there has been none")
+		}
+		return nil
+	})
+
+	startsBefore := heard.of("/old")
+	c.Must(c.Kill(t.Context(), "london-1"))
+	opsAwait(s, "503 stopped", "paris-1", "GET /", "")
+	if starts := heard.of("/old") - startsBefore; starts > 0 {
+		t.Errorf("the old release was started %d times", starts)
+	}
 }
 
 func TestAFreshRestartThatCallsOutAndFailsDoesNotPassForUndone(t *testing.T) {
