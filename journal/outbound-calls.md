@@ -64,7 +64,7 @@ The commit that records the failure begins a release that stops the service, so 
 
 We first meant the new release to take over at its call, as it does for a new state directory. But its check for a wrong `state` comes only once it is healthy, and a failover would have skipped that.
 
-The price is an outage after such a failed deploy, as on one server, until somebody chooses. Until the stop has committed, the old release's readers can still be shown those writes.
+The price is an outage after such a failed deploy, as on one server, until somebody chooses. The old release's readers are shown none of those cuts.
 Tests: `TestATrialStartsWritesCommitOnlyWithWordOfThem`, `TestAFailoverDoesNotStartTheOldReleaseOnTheWritesOfATrial`, `TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall`.
 
 ## What it costs

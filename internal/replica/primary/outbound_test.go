@@ -151,6 +151,18 @@ func TestATrialStartsWritesCommitOnlyWithWordOfThem(t *testing.T) {
 	}
 }
 
+func TestReadersAreShownATrialStartsWritesOnlyOnceItHasSucceeded(t *testing.T) {
+	withSnapshots(t, func(r *rig) {
+		r.startTime, r.proven = time.Minute, func() error { r.note("current"); return nil }
+		r.failOver()
+		r.note("half migrated")
+		testkit.Check(r.t, r.primary.AwaitOutbound(r.t.Context()))
+		r.expectShown(toNone)
+		<-time.After(time.Minute)
+		r.expectShown(toAll)
+	})
+}
+
 // migrate writes a megabyte a second, until stop is called or the primary ends.
 func (r *rig) migrate() (stop func()) {
 	p := r.primary

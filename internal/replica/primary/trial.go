@@ -41,11 +41,16 @@ type trial struct {
 	hasWaited, hasLeftWrites bool
 	// hasSaidSo is set once [Config.LeavesWrites] has been called.
 	hasSaidSo bool
+	// show is set while cuts are hidden from the old release's readers.
+	show func()
 }
 
 // awaitTrial holds back the first cut until the app's first run is healthy.
 func (p *Primary) awaitTrial() (err error) {
 	defer func() { p.proven.Store(err == nil) }()
+	if p.cfg.HasLeftWrites {
+		p.hideLeftWrites()
+	}
 	if p.cfg.Proven == nil {
 		return nil
 	}
@@ -59,6 +64,9 @@ func (p *Primary) awaitTrial() (err error) {
 		}
 	}
 	defer p.commits.wantCut(0)
+	if p.trial.show != nil { // The next cut makes the release current, or there is none.
+		defer p.trial.show()
+	}
 	return p.withCalls(p.cfg.Proven())
 }
 
@@ -102,11 +110,18 @@ func (p *Primary) cutTrial() error {
 		p.trial.hasLeftWrites, call = true, p.holdCall(false).sharedHold // The app wrote just as it was being cut.
 	}
 	p.trial.hasSaidSo = true
+	p.hideLeftWrites()
 	err := p.cfg.LeavesWrites()
 	if err != nil {
 		return err
 	}
 	return p.commits.doTasks(call.isUncut)
+}
+
+func (p *Primary) hideLeftWrites() {
+	if p.trial.show == nil {
+		p.trial.show = p.viewer.linger()
+	}
 }
 
 // NoteCall must be told of each service that the app connects to.
