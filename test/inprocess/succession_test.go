@@ -108,13 +108,15 @@ func TestARequestThatChangesNothingFailsWhileTheAppDoesNotStart(t *testing.T) {
 	})
 }
 
-func TestThePrimarySaysWhetherACommandsServiceIsStopped(t *testing.T) {
+func TestAStoppedServiceIsReadyForACommandAndCanStillBeStarted(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 3)
 		c.create(awakeSpec(""))
 		c.changePower(release.Stop)
-		_, err := c.machines[0].operator.Exec(t.Context(), serviceName, "someone")
-		expectFailure(t, err, "is stopped")
+		transport := testkit.Must(c.machines[0].operator.Exec(t.Context(), serviceName, "someone"))
+		defer func() { _ = transport.Close() }() // The start has ended it.
+		c.changePower(release.Start)
+		c.book(c.machines[0], "ann")
 	})
 }
 

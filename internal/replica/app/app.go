@@ -55,6 +55,8 @@ type Launcher struct {
 	Output io.Writer
 	// Primary gives the app the outbound network, if its spec asks for that.
 	Primary bool
+	// Idle asks whoever starts it for the containers alone, in which only commands are to run.
+	Idle bool
 	// HoldSyncs makes its syncs wait for the holder that [container.Container.HoldSyncs] names.
 	HoldSyncs bool
 	// Reader gives it a network that looks like the primary's, and leads nowhere.

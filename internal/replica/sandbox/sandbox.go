@@ -89,6 +89,9 @@ func (l Linux) Standby(dir string, v *volume.Volume, options capture.Options) (*
 
 // Start implements [Platform].
 func (Linux) Start(launcher app.Launcher, state Mount) (primary.App, error) {
+	if launcher.Idle {
+		return launcher.Create(state.Dir())
+	}
 	if promoted, ok := state.(*standby.Promoted); ok {
 		return promoted.Start(launcher)
 	}
