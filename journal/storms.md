@@ -18,7 +18,7 @@ A wake alone takes about 100 ms, nearly all of it CPU. In a storm of 150 (`perf 
 | The container's first process, before it becomes the app | 31% |
 | The apps | 14% |
 
-That first process takes 16 ms to initialize 332 of the program's packages, and then makes about 2,800 system calls for 46 mounts. No part stands out.
+That first process takes 16 ms to initialize 332 of the program's packages, and then makes about 2,500 system calls for 46 mounts. No part stands out.
 The guess that its first collection was half of the 16 ms was wrong: `GOGC=off` saves 0.5. Go initializes packages in the order of their names, so `entrance` cannot come any sooner.
 **Starts were not made cheaper.** That needs a small program of its own in place of libcontainer's. [Dozing](dozing.md) avoids most of them instead.
 

@@ -48,7 +48,9 @@ func (s *Server) Run(ctx context.Context) {
 			swept = time.Time{}
 		}
 		heard = s.sweepDeploys(ctx, heard)
-		if err := s.pruneImages(); err != nil {
+		if !s.Host.KnowsImagesInUse() {
+			swept = time.Time{}
+		} else if err := s.pruneImages(); err != nil {
 			s.Logger.Warn("unused images cannot be removed", "error", err)
 		}
 	}

@@ -379,9 +379,6 @@ func TestADozeOutlastsACutsFreezeAndTheReverse(t *testing.T) {
 	c, count := startCounter(t)
 	isFrozen := func() bool {
 		state, _ := os.ReadFile(filepath.Join(c.cgroup.Dir(""), "cgroup.freeze"))
-		if len(state) == 0 {
-			state, _ = os.ReadFile(filepath.Join(c.cgroup.Dir("freezer"), "freezer.self_freezing"))
-		}
 		return string(state) == "1\n"
 	}
 	heldBytes, err := c.Doze()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/container/cgroup"
 )
 
 const (
@@ -81,6 +83,9 @@ func (c *Container) thawUnlessDozing() error {
 func (c *Container) Doze() (heldBytes int64, err error) {
 	c.freezer.mu.Lock()
 	defer c.freezer.mu.Unlock()
+	if !cgroup.HaveIDs() { // It would outlive a node that was killed.
+		return 0, errors.New("without cgroup v2, a frozen process cannot be killed")
+	}
 	if c.fate.ending() || c.relay != nil && c.relay.HasCalls() {
 		return 0, errors.New("the app is ending, or has a connection open")
 	}

@@ -290,6 +290,11 @@ func (h *Host) ImagesInUse() (digests []string) {
 	return digests
 }
 
+// KnowsImagesInUse is false after the node's start, until every service's member has looked at its copy.
+func (h *Host) KnowsImagesInUse() bool {
+	return h.hasMembers.Load() && !slices.ContainsFunc(h.allMembers(), (*member.Member).HasYetToLoad)
+}
+
 func (h *Host) receive(from id.Node, topic string, msg []byte) {
 	service, err := id.ParseService(topic)
 	if err != nil {

@@ -138,6 +138,9 @@ func (h *Host) Releases(context.Context, string) (release.History, error) {
 // MarkHeard forgets at once.
 func (h *Host) MarkHeard(context.Context, string, id.Release) error { return nil }
 
+// KnowsImagesInUse is always so.
+func (h *Host) KnowsImagesInUse() bool { return true }
+
 // ImagesInUse leaves that to the catalog.
 func (h *Host) ImagesInUse() []string { return nil }
 

@@ -109,6 +109,8 @@ type Member struct {
 	noRoomToStage atomic.Pointer[shortage]
 	// wasSuccessor spares all other members a look at the catalog for each request.
 	wasSuccessor atomic.Bool
+	// hasLoaded is set once a run has tried to open the copy.
+	hasLoaded atomic.Bool
 	// hasRun is set once a run has joined the group.
 	hasRun atomic.Bool
 	// leftLogBytes is the size of its log when it last left for a full disk. See [Member.takeTryAtTruncating].

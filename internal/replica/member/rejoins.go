@@ -70,6 +70,10 @@ func (m *Member) Want() {
 	}
 }
 
+// HasYetToLoad reports whether a service's member has not looked at its copy, which may name images that the catalog
+// does not.
+func (m *Member) HasYetToLoad() bool { return !id.IsInstance(m.ID.Name) && !m.hasLoaded.Load() }
+
 // awaitRejoinTurn fails only if the member is stopped meanwhile.
 func (m *Member) awaitRejoinTurn() error {
 	if m.rejoinWait == nil {

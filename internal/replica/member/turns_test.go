@@ -47,6 +47,9 @@ func TestOnABusyNodeAServiceThatIsWantedRejoinsBeforeTheOthers(t *testing.T) {
 		if joined.Load() || !hasJobsAndJoined.Load() {
 			t.Fatal("only a service with jobs should have rejoined unasked")
 		}
+		if !m.HasYetToLoad() {
+			t.Error("the images that only its copy names could be removed")
+		}
 		m.Want()
 		time.Sleep(time.Second)
 		if !joined.Load() {
