@@ -26,7 +26,8 @@ func TestFilesOutsideTheStateAreJudgedAsANodeKeepsThem(t *testing.T) {
 			inside: "failed: /uploads", live: "failed",
 		}},
 		"a log": {
-			flaw: "logs-reads-outside", state: "/data", want: findings{live: "warning: no faster"}, note: suggestion,
+			flaw: "logs-reads-outside", state: "/data", note: suggestion,
+			want: findings{pure: "failed: " + suggestion, snapshot: "failed: could not answer it", live: "failed"},
 		},
 		"a log in scratch": {flaw: "logs-reads-outside", state: "/data", scratch: "/var/log"},
 	} {

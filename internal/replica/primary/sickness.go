@@ -22,6 +22,9 @@ var errSick = errors.New("the app is sick: its `health` keeps failing")
 
 // isSick does not count an app that is merely too busy to respond, which a restart would only set back.
 func (p *Primary) isSick(current *run) bool {
+	if p.cfg.IsDozing != nil && p.cfg.IsDozing() {
+		return false
+	}
 	if p.viewer.cfg.Live { // What `health` locks or changes must not pass for a job of the app's.
 		defer p.viewer.beginCommand()()
 	}
