@@ -269,7 +269,7 @@ func simulateInstances(b *testing.B) {
 			if machine%simSites == home {
 				return 0
 			}
-			return mover.Coarse(time.Duration(world.RTT[home][machine%simSites] * float64(time.Second)))
+			return time.Duration(world.RTT[home][machine%simSites] * float64(time.Second))
 		}
 		machines := rand.Perm(*simMachines)
 		slices.SortFunc(machines, func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })

@@ -102,6 +102,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Warm readers](warm-readers.md) | How can a reader restart without losing its cache? |
 | [A warm standby](standby.md) | How does a new primary start with a warm cache? |
 | [Repair](repair.md) | How does a group get back to full strength? |
+| [Spreading backups](spreading-backups.md) | Why did one node inherit all of a lost site's services? |
 
 | Running it | |
 |---|---|

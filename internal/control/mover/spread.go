@@ -1,7 +1,10 @@
 package mover
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -18,14 +21,12 @@ func Rank(service string, node id.Node, capacity float64) float64 {
 	return -math.Log(lot) / capacity
 }
 
-// Coarse rounds a round trip up for an instance. Thousands of those choose alike, so their lots must also decide
-// between sites that are about as near.
-func Coarse(rtt time.Duration) time.Duration {
-	return (rtt + time.Millisecond - 1).Truncate(time.Millisecond)
-}
+// aboutAsNear is what a commit may lose so that a site's services do not all have their backups at one neighbour,
+// which would inherit them all.
+const aboutAsNear = 2 * time.Millisecond
 
-// LevelSites puts all nodes of a site as near as its nearest that is up, so that
-// their ranks decide between them, and not the noise in their round trips.
+// LevelSites puts all nodes of a site as near as its nearest that is up, and likewise the sites that are about as
+// near as each other. So their ranks decide between them, and not the noise in their round trips.
 func (g Group) LevelSites() {
 	for _, rtt := range []func(*Node) *time.Duration{
 		func(n *Node) *time.Duration { return &n.RTT },
@@ -38,6 +39,7 @@ func (g Group) LevelSites() {
 				least[n.Site] = *rtt(n)
 			}
 		}
+		levelNeighbours(least)
 		for i := range g.Nodes {
 			// A member that has only just been added counts as down, and must not then seem farther than when it was chosen.
 			n := &g.Nodes[i]
@@ -45,5 +47,17 @@ func (g Group) LevelSites() {
 				*rtt(n) = nearest
 			}
 		}
+	}
+}
+
+// levelNeighbours gives each site the round trip of the nearest in its band. The origin's own site is in none.
+func levelNeighbours(rtts map[id.Site]time.Duration) {
+	var band time.Duration
+	nearer := func(a, b id.Site) int { return cmp.Compare(rtts[a], rtts[b]) }
+	for _, site := range slices.SortedFunc(maps.Keys(rtts), nearer) {
+		if band == 0 || rtts[site] > band+aboutAsNear {
+			band = rtts[site]
+		}
+		rtts[site] = band
 	}
 }

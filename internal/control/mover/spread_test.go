@@ -30,3 +30,22 @@ func TestASitesNodesShareServicesByCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestASitesBackupsAreSpreadOverTheSitesThatAreAboutAsNear(t *testing.T) {
+	const services = 3000
+	micros, chosen := map[id.Node]time.Duration{"paris": 9900, "lille": 10100, "ghent": 11800, "oslo": 12500}, map[id.Node]int{}
+	for i := range services {
+		g := Group{F: 1, MaxCopies: 5, Primary: "london", Nodes: []Node{
+			{Name: "london", Site: "london", Member: true, Voter: true, Full: true, HasCopy: true, CaughtUp: true},
+		}}
+		for node, rtt := range micros {
+			rank := Rank(fmt.Sprint("service-", i), node, 1)
+			g.Nodes = append(g.Nodes, Node{Name: node, Site: id.Site(node), RTT: rtt * time.Microsecond, Rank: rank})
+		}
+		g.LevelSites()
+		chosen[Next(g).Node.Name]++
+	}
+	if least := min(chosen["paris"], chosen["lille"], chosen["ghent"]); least < services*3/10 || chosen["oslo"] > 0 {
+		t.Errorf("the first copies are at %v", chosen)
+	}
+}

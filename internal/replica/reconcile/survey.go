@@ -209,9 +209,6 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
 		n.RTT, n.Unrecorded = f.Peers.Distance(n.Name), !recorded
 		n.OutOfDisk = slices.Contains(f.OutOfDisk, n.Name)
-		if f.Key != "" {
-			n.RTT = mover.Coarse(n.RTT)
-		}
 		if f.Health != nil {
 			n.Health = f.Health(n.Name)
 		}
