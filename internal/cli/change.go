@@ -14,7 +14,7 @@ import (
 )
 
 func newMoveCommand() *cobra.Command {
-	return newChangeCommand("move", "primary", mover.MovePrimary, "Move a service's primary to a site")
+	return newChangeCommand("move", "primary", mover.MovePrimary, "Move a service's primary to a site or a node")
 }
 
 func newCopyCommand() *cobra.Command {
@@ -28,13 +28,13 @@ func newCopyCommand() *cobra.Command {
 // that its flag names.
 func newChangeCommand(name, flag string, verb mover.Verb, short string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   name + " NAME --" + flag + " SITE",
+		Use:   name + " NAME --" + flag + " SITE|NODE",
 		Short: short,
 		Long:  short + ", and wait until that is done.\nThe change goes on if this command is interrupted.",
 		Args:  exactArgs("NAME"),
 	}
 	request := mover.Request{Verb: verb}
-	cmd.Flags().StringVar((*string)(&request.Site), flag, "", "the name of the `site`")
+	cmd.Flags().StringVar((*string)(&request.Site), flag, "", "the name of the `site`, or of one of its nodes")
 	if verb == mover.MovePrimary {
 		// Off by default, since nothing would run that work again. No gain was measured.
 		cmd.Flags().BoolVar(&request.Force, "force", false,

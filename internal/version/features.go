@@ -30,6 +30,8 @@ var (
 	HopNumbers = Feature{since: 5}
 	// Layers lets a volume hold what each container writes outside `state`, with an overlay's whiteouts.
 	Layers = Feature{since: 5}
+	// NamedNodes lets a request to move the primary or a copy name a node, and not only a site.
+	NamedNodes = Feature{since: 5}
 	// Passages lets a node outside a spec's `sites` pass a TLS connection to a node within them.
 	Passages = Feature{since: 5}
 	// SlowStarts lets a volume record how long its app has taken to start.

@@ -103,10 +103,10 @@ func carriedOut(request mover.Request, plan mover.Plan, service status.Service) 
 // isAsAsked is for a request that needed no plan when it was made. The group may have changed while its app started.
 func isAsAsked(request mover.Request, service status.Service) bool {
 	if request.Verb == mover.MovePrimary {
-		return service.Primary.Site == request.Site
+		return request.Means(service.Primary.Node, service.Primary.Site)
 	}
 	held := slices.ContainsFunc(service.Members, func(m status.MemberStatus) bool {
-		return m.Site == request.Site && (m.Role == status.RoleBackup || m.Role == status.RolePrimary)
+		return request.Means(m.Node, m.Site) && (m.Role == status.RoleBackup || m.Role == status.RolePrimary)
 	})
 	return held == (request.Verb == mover.AddCopyAt)
 }
