@@ -23,7 +23,9 @@ func Rank(service string, node id.Node, capacity float64) float64 {
 
 // aboutAsNear is what a commit may lose so that a site's services do not all have their backups at one neighbour,
 // which would inherit them all.
-const aboutAsNear = 2 * time.Millisecond
+func aboutAsNear(rtt time.Duration) time.Duration {
+	return min(max(rtt/5, time.Millisecond), 2*time.Millisecond)
+}
 
 // LevelSites puts all nodes of a site as near as its nearest that is up, and likewise the sites that are about as
 // near as each other. So their ranks decide between them, and not the noise in their round trips.
@@ -55,7 +57,7 @@ func levelNeighbours(rtts map[id.Site]time.Duration) {
 	var band time.Duration
 	nearer := func(a, b id.Site) int { return cmp.Compare(rtts[a], rtts[b]) }
 	for _, site := range slices.SortedFunc(maps.Keys(rtts), nearer) {
-		if band == 0 || rtts[site] > band+aboutAsNear {
+		if band == 0 || rtts[site] >= band+aboutAsNear(band) {
 			band = rtts[site]
 		}
 		rtts[site] = band
