@@ -53,7 +53,7 @@ type page struct {
 
 // formScript returns a script that submits a page's form, with those fields filled in.
 func formScript(selector string, fields map[string]string) string {
-	return fmt.Sprintf(`(form => fetch(form.action, {method: "POST",
+	return fmt.Sprintf(`(form => fetch(form.action, {method: "POST", redirect: "manual",
 		body: new URLSearchParams({...Object.fromEntries(new FormData(form)), ...%s})}))(document.querySelector(%q))`,
 		testkit.Must(json.Marshal(fields)), selector)
 }

@@ -63,7 +63,7 @@ func describe(req *exchange.Request) (read agreement.Read, route string) {
 		form.Text(strings.Join(req.Header[name], "\n"))
 	}
 	body, _ := req.Body.Bytes() // It is in memory.
-	target := req.URI + " " + string(body)
+	target := cacheBuster.ReplaceAllString(req.URI, "$1") + " " + string(body)
 	general := withoutIDs(target)
 	read.Resource = agreement.KeyOf(append(slices.Clip(form), target...))
 	read.Route, read.HasID = agreement.KeyOf(append(form, general...)), general != target
@@ -72,6 +72,9 @@ func describe(req *exchange.Request) (read agreement.Read, route string) {
 	route = req.Method + " " + withoutIDs(path)
 	return read, strings.Clone(route[:min(len(route), maxRouteBytes)])
 }
+
+// cacheBuster is a time at the end of a query, with no name or that of "_". Pages add one only to get past caches.
+var cacheBuster = regexp.MustCompile(`([?&](?:_=)?)\d{10}(?:\d{3})?$`)
 
 // wordWithDigit does not take in a slash, a dot or an equals sign.
 var wordWithDigit = regexp.MustCompile(`[\w-]*\d[\w-]*`)
