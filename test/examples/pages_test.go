@@ -33,7 +33,7 @@ const tokyoToLondon = 220 * time.Millisecond
 
 // A page is one that only a user who has logged in can see.
 type page struct {
-	example string
+	example, variant string
 	// drafted says that `init` writes the spec. Otherwise it is the example's own, which has what no image declares.
 	drafted bool
 	// initFlags are what `init` must be told about the image, and env is what the app needs for its first start.
@@ -62,6 +62,17 @@ var adminLogin = map[string]any{
 	"ADMIN_EMAIL": "admin@example.com", "ADMIN_PASSWORD": "change-me-please", "LOG_DAYS": "5",
 }
 
+func mediaWiki(variant string, env map[string]any) page {
+	return page{
+		example: "mediawiki", variant: variant, env: env, onlyFromInit: true,
+		path: "/mediawiki/index.php/Main_Page", ready: "#pt-logout",
+		loginPath: "/mediawiki/index.php?title=Special:UserLogin", loginReady: "#userloginForm form",
+		login: formScript("#userloginForm form", map[string]string{
+			"wpName": "Admin", "wpPassword": "change-me-please", "wploginattempt": "1",
+		}),
+	}
+}
+
 var pages = []page{
 	{
 		example: "django", drafted: true, path: "/admin/auth/user/", ready: "#result_list", wantSpeedup: 3,
@@ -81,13 +92,7 @@ var pages = []page{
 			body: new URLSearchParams({identity: "admin@example.com", password: "change-me-please"})})
 			.then(r => r.text()).then(auth => localStorage.setItem("__pb_superuser_auth__", auth))`,
 	},
-	{
-		example: "mediawiki", onlyFromInit: true, path: "/mediawiki/index.php/Main_Page", ready: "#pt-logout",
-		loginPath: "/mediawiki/index.php?title=Special:UserLogin", loginReady: "#userloginForm form",
-		login: formScript("#userloginForm form", map[string]string{
-			"wpName": "Admin", "wpPassword": "change-me-please", "wploginattempt": "1",
-		}),
-	},
+	mediaWiki("", nil), mediaWiki("-sessions-in-files", map[string]any{"SESSION_CACHE": "CACHE_DB"}),
 	{ // Its image is made by hand, since npm must compile some of it: see journal/automatic-readers.md.
 		example: "directus", onlyFromInit: true, path: "/admin/users", ready: ".layout-cards .card",
 		loginPath: "/server/ping",
@@ -105,7 +110,7 @@ var pages = []page{
 // `outbound: true` and what `check --write` adds.
 func BenchmarkPages(b *testing.B) {
 	for _, p := range pages {
-		b.Run(p.example+"/init", func(b *testing.B) { p.measure(b, p.draftedSpec, 3) })
+		b.Run(p.example+p.variant+"/init", func(b *testing.B) { p.measure(b, p.draftedSpec, 3) })
 		if !p.onlyFromInit {
 			b.Run(p.example+"/checked", func(b *testing.B) { p.measure(b, p.checkedSpec, p.wantSpeedup) })
 		}

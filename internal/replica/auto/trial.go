@@ -55,7 +55,8 @@ func (t *trial) settle() {
 
 func (t *trial) noteFiles() {
 	judged := &t.judged
-	judged.Version, judged.Files, judged.Changed, judged.MadeOnly = t.Version, t.Files, t.Changed != "", t.MadeOnly
+	judged.Base, judged.Version = t.Base, t.Version
+	judged.Files, judged.Changed, judged.MadeOnly = t.Files, t.Changed != "", t.MadeOnly
 }
 
 // isIncidental reports whether a field of a response says when or how it was made, and nothing about the resource.

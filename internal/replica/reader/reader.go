@@ -211,6 +211,7 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 	}
 	r.noteWrites(version, view)
 	r.setNewest(&point{view: view, version: version, held: held})
+	r.keepUp()
 	for _, in := range []*instance{r.current, r.starting} {
 		if in != nil {
 			in.taken.Merge(r.unshown)

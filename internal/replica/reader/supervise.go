@@ -104,6 +104,9 @@ func (r *Reader) startIfDue(now time.Time) (next time.Time) {
 	} else if !waiting && due.Before(r.schedule.unusedUntil) {
 		due = r.schedule.unusedUntil
 	}
+	if soonest := r.mayYetKeepUp(); due.Before(soonest) {
+		due = soonest
+	}
 	switch {
 	case !wanted || r.starting != nil || r.alive >= maxContainers && r.spare == nil:
 		return never

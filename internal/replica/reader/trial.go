@@ -22,7 +22,8 @@ const (
 	// maxEffects bounds the files that such a reader may have changed, since each read lists them.
 	maxEffects = 4096
 	// settleTime is how long an app may take after its answer to remove the files that it made for the read.
-	settleTime = 150 * time.Millisecond
+	// While other reads are running, the files may be theirs, and it has maxSettleTime.
+	settleTime, maxSettleTime = 150 * time.Millisecond, 2 * time.Second
 	// sideEffectsRefresh is how far behind it may fall while no write request commits. Reads that leave a trace at the
 	// primary would otherwise keep it starting for ever.
 	sideEffectsRefresh = 30 * time.Second
@@ -78,6 +79,34 @@ func (r *Reader) noteWrites(version id.Version, view *volume.View) {
 	}
 }
 
+// keepUp lets snapshots stand for the newest version, if that has just the files that they were started on. Many apps
+// make and remove a file in order to read, so that each read at the primary gives its client a newer token.
+func (r *Reader) keepUp() {
+	if !r.cfg.Launcher.Spec.HasAutoReaders() {
+		return
+	}
+	for _, in := range [...]*instance{r.current, r.starting} {
+		if in == nil || in.resemblance == volume.Changed {
+			continue
+		}
+		in.resemblance = in.base.Resembles(r.newest.view)
+		if in.resemblance == volume.Same {
+			in.at = r.newest
+		} else if in.resemblance == volume.HasMore && in.at.superseded.IsZero() {
+			in.at.superseded = time.Now()
+		}
+	}
+	r.admitWaiters(time.Now())
+}
+
+// mayYetKeepUp returns until when the running snapshot is not replaced, since the files that it lacks may soon be gone.
+func (r *Reader) mayYetKeepUp() time.Time {
+	if in := r.current; in != nil && in.resemblance == volume.HasMore && r.writes.Last <= in.at.version {
+		return in.at.superseded.Add(maxSettleTime)
+	}
+	return never
+}
+
 // refreshAfter returns how long a snapshot that is outdated goes on without a successor, if no read needs one.
 func (r *Reader) refreshAfter(in *instance) time.Duration {
 	if in.launcher.Spec.HasAutoReaders() && r.writes.Last <= in.at.version {
@@ -89,6 +118,8 @@ func (r *Reader) refreshAfter(in *instance) time.Duration {
 // A Trial is a reader's answer that has not been judged.
 type Trial struct {
 	*exchange.Answer
+	// Base is the version on which the reader was started. Later ones, up to the answer's, have the same files.
+	Base id.Version
 	// Files stands for all that the reader had changed by the end of the read, and is zero for nothing.
 	Files uint64
 	// Changed names a file that changed during the read, if any did. MadeOnly says that all such files were new.
@@ -97,6 +128,7 @@ type Trial struct {
 	// ImageRoot is the directory that holds the app's image.
 	ImageRoot string
 
+	reader *Reader
 	in     *instance
 	before effects
 }
@@ -131,8 +163,8 @@ func (t *Trial) compare(after effects) {
 		}
 	}
 	for effect := range t.before {
-		if _, stays := after[effect]; !stays {
-			note(effect, effect.IsNew)
+		if _, stays := after[effect]; !stays && !effect.IsNew {
+			note(effect, false)
 		}
 	}
 }
@@ -140,14 +172,23 @@ func (t *Trial) compare(after effects) {
 // Settle gives the app a moment to undo what it changed for the read, and then looks again.
 func (t *Trial) Settle() {
 	began := time.Now()
-	for pause := 5 * time.Millisecond; t.Changed != "" && time.Since(began) < settleTime; pause += pause / 2 {
-		time.Sleep(pause)
+	for busyAt := began; t.Changed != "" && time.Since(busyAt) < settleTime && time.Since(began) < maxSettleTime; {
+		time.Sleep(settleTime / 10)
+		if t.MadeOnly && t.reader.isReading(t.in) {
+			busyAt = time.Now()
+		}
 		after, err := t.in.effects()
 		if err != nil {
 			return
 		}
 		t.compare(after)
 	}
+}
+
+func (r *Reader) isReading(in *instance) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(in.reads) > 0
 }
 
 // Try is [Reader.Serve] for `readers: auto`. It calls admitted, unless that is nil, just before the app gets the read.
@@ -166,7 +207,7 @@ func (r *Reader) Try(ctx context.Context, req *exchange.Request, atLeast id.Vers
 		admitted()
 	}
 	r.noteURI(rd, req)
-	t := &Trial{in: rd.in, ImageRoot: rd.in.launcher.Image.Root}
+	t := &Trial{reader: r, in: rd.in, Base: rd.in.baseVersion, ImageRoot: rd.in.launcher.Image.Root}
 	var after effects
 	var verdict error
 	t.before, verdict = rd.in.effects()

@@ -63,14 +63,49 @@ func sumOfDifference(before, after *file) uint64 {
 	return hash.Sum64()
 }
 
+func (w *View) pinned() *state {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.base.state
+}
+
 // Differences reports which of the two trees differ between the versions that two open views pin.
 func (w *View) Differences(other *View) (inRoot, inSystem bool) {
-	pinned := func(v *View) *state {
-		v.mu.RLock()
-		defer v.mu.RUnlock()
-		return v.base.state
-	}
 	var differs [2]bool
-	diffFiles(pinned(w), pinned(other), func(ino Inode, _, _ *file) { differs[ino.tree()] = true })
+	diffFiles(w.pinned(), other.pinned(), func(ino Inode, _, _ *file) { differs[ino.tree()] = true })
 	return differs[RootInode.tree()], differs[SystemInode.tree()]
+}
+
+// Resemblance says how the app's tree differs between two versions.
+type Resemblance int
+
+// Files without a name, and the times of directories, count for nothing.
+const (
+	Same Resemblance = iota
+	// HasMore says that the later version has new names, and no other change.
+	HasMore
+	Changed
+)
+
+// Resembles compares the version that w pins with a later one. Unlike a checksum, it cannot be fooled.
+func (w *View) Resembles(later *View) (r Resemblance) {
+	diffFiles(w.pinned(), later.pinned(), func(ino Inode, before, after *file) {
+		if r == Changed || ino.tree() != RootInode.tree() || before == absent || before.nlink == 0 {
+			return
+		}
+		was, is := before.meta, after.meta
+		if was.isDir() {
+			was.mtime, was.ctime, was.nlink, was.size = is.mtime, is.ctime, is.nlink, is.size
+		}
+		if was != is {
+			r = Changed
+		}
+		diffTries(before.blocks, after.blocks, func(uint64, ref, ref) { r = Changed })
+		diffEntries(before.entries, after.entries, func(_ string, was, _ Inode) {
+			if r = max(r, HasMore); was != 0 {
+				r = Changed
+			}
+		})
+	})
+	return r
 }

@@ -75,7 +75,8 @@ type Read struct {
 // Trial is what a reader has made of a read.
 type Trial struct {
 	Reply
-	Version id.Version
+	// The reader was started on Base, and Version has the same files.
+	Base, Version id.Version
 	// Files stands for all that the reader has changed since it was started, and is zero for nothing.
 	Files uint64
 	// Changed says that files changed during the read, and MadeOnly that they were new and may yet be removed.
@@ -123,9 +124,9 @@ type record struct {
 	isRestless bool
 	// shown is the first version at which the primary gave that reply.
 	shown id.Version
-	// trouble is what was wrong with the reader's reply beside it. That was at readerVersion.
-	trouble       Reason
-	readerVersion id.Version
+	// trouble is what was wrong with the reader's reply beside it. That was started on readerBase.
+	trouble    Reason
+	readerBase id.Version
 
 	sampledAt, restUntil time.Duration
 	failures             int
@@ -170,6 +171,8 @@ type Learner[Spare any] struct {
 	publics  table[Key, public]
 	// shutOut has when the primary last turned each caller away, where the reader did not.
 	shutOut table[Key, time.Duration]
+	// outruns has when each caller last had a resource that keeps going to the primary.
+	outruns table[Key, time.Duration]
 
 	lastTraceless id.Version
 	waryUntil     time.Duration
@@ -194,6 +197,12 @@ func (l *Learner[Spare]) Resting(m Moment, r Read) Reason {
 		return rec.trouble
 	}
 	return Near
+}
+
+// IsWorthWaiting reports whether a caller gains by waiting for a slow trial, so that its token stays the reader's.
+func (l *Learner[Spare]) IsWorthWaiting(m Moment, r Read) bool {
+	at := l.outruns.get(r.Caller)
+	return at == nil || m.Now-*at > 2*maxRest
 }
 
 // Expects reports whether a trial of the read is likely to be used.
@@ -271,7 +280,7 @@ func (l *Learner[Spare]) judgeRepeat(m Moment, r Read, t *Trial, exact Key, rec 
 		verdict.Sample = t.Changed || t.Files != 0 || isDue(m, &rec.sampledAt)
 	case t.masked(rec.noise) != rec.masked:
 		verdict.Reason = Differs
-		if t.Version != rec.readerVersion {
+		if t.Base != rec.readerBase {
 			verdict.Reason = Unproven
 		}
 	case len(rec.noise) == 0 && t.Files == 0:

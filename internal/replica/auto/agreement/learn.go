@@ -44,7 +44,7 @@ func (l *Learner[Spare]) Learn(c Comparison[Spare]) Lesson {
 	exact, masked := c.Primary.exact(), c.Primary.masked(rec.noise)
 	lesson := Lesson{Version: c.Version, IsExact: exact == t.exact()}
 	agrees := lesson.IsExact || masked == t.masked(rec.noise)
-	if !agrees && t.Version != rec.readerVersion { // The words may have moved.
+	if !agrees && t.Base != rec.readerBase { // The words may have moved.
 		rec.noise, masked = nil, c.Primary.masked(nil)
 	}
 	isSameAsLast := exact == rec.exact || masked == rec.masked && (t.Files == 0 || rec.isRestless)
@@ -65,7 +65,7 @@ func (l *Learner[Spare]) Learn(c Comparison[Spare]) Lesson {
 	isNewResource, wasServed := !rec.isSet, rec.isSet && rec.trouble == Near
 	rec.evidence = evidence{true, c.Asked.Now, min(max(c.Asked.Committed, c.Read.Seen), c.Version)}
 	rec.exact, rec.masked, rec.trouble, rec.sampledAt = exact, masked, lesson.Trouble, c.Asked.Now
-	rec.readerVersion = t.Version
+	rec.readerBase = t.Base
 
 	l.spares.remove(key)
 	needsSpare := lesson.Trouble == Near && (len(rec.noise) > 0 || !lesson.IsExact && t.Files != 0)
@@ -83,6 +83,9 @@ func (l *Learner[Spare]) Learn(c Comparison[Spare]) Lesson {
 	// A reader that is only behind is no reason to distrust anything.
 	mayBeBehind := lesson.Trouble == Differs && t.Version < c.Asked.LastWrite
 	rec.noteOutcome(c.Asked.Now, mayBeBehind)
+	if rec.failures >= patience-1 {
+		*l.outruns.use(key.caller, maxRoutes) = c.Asked.Now
+	}
 	if c.Read.HasID {
 		lesson.Probe = l.learnRoute(c, rec, isNewResource, mayBeBehind) || lesson.Probe
 	}
@@ -127,7 +130,7 @@ func (l *Learner[Spare]) learnRoute(c Comparison[Spare], rec *record, isNewResou
 
 // isBeside reports whether a later trial, which may be nil, met the same files.
 func (t *Trial) isBeside(later *Trial) bool {
-	return later != nil && later.Version == t.Version && later.Files == t.Files && !later.Changed
+	return later != nil && later.Base == t.Base && later.Files == t.Files && !later.Changed
 }
 
 // Probed takes trials of a comparison's read: two as it was, and one without its credentials. The last two may be nil.
@@ -151,7 +154,7 @@ func (l *Learner[Spare]) Probed(c Comparison[Spare], first, again, asStranger *T
 		return false
 	}
 	rec.isRestless = rec.isRestless || again.exact() != first.exact()
-	if rec.trouble != Differs || rec.readerVersion != c.Trial.Version {
+	if rec.trouble != Differs || rec.readerBase != c.Trial.Base {
 		return rec.trouble == Near && rec.isRestless && first.Files != 0
 	}
 	places, isAlike := noiseBetween(&first.Reply, &again.Reply, rec.noise)

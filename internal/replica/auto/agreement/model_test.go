@@ -96,7 +96,10 @@ func (m *model) startReader() {
 func (m *model) try(caller, path string) *Trial {
 	before := m.reader.changes
 	reply := m.reader.serve(m.moment.Now, caller, path)
-	return &Trial{Reply: *reply, Version: m.readerVersion, Files: m.reader.changes, Changed: m.reader.changes != before}
+	return &Trial{
+		Reply: *reply, Base: m.readerVersion, Version: m.readerVersion,
+		Files: m.reader.changes, Changed: m.reader.changes != before,
+	}
 }
 
 // compare asks the primary now, and learns from that at once or some steps later.
