@@ -38,6 +38,7 @@ readers: auto # a read is served nearby once copies have agreed with the primary
 # All other requests are writes, whose responses are saved at several sites.
 reads:
   - GET /
+  - {match: POST /graphql, graphql: queries}
 # writes: [GET /confirm/] # any GET whose changes must be saved, and made only once
 `
 

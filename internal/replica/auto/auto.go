@@ -21,7 +21,7 @@ import (
 
 const (
 	// maxComparisons bounds those that are under way, and maxWatched those that only inform the planner.
-	maxComparisons, maxWatched = 256, 8
+	maxComparisons, maxWatched = 128, 8
 	// comparisonTimeout bounds the work that no client waits for.
 	comparisonTimeout = 30 * time.Second
 )

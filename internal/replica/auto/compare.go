@@ -19,12 +19,9 @@ type comparison = agreement.Comparison[spare]
 func (j *job) compare(
 	asked agreement.Moment, began time.Time, t *trial, answer *exchange.Answer, isSpare bool,
 ) (comparison, agreement.Lesson) {
-	reply, ok := replyOf(answer, began)
-	if !ok {
-		reply = &agreement.Reply{} // which agrees with nothing
-	}
+	reply, ok := replyOf(answer, began) // If not, it is empty, and agrees with nothing.
 	t.settle()
-	c := comparison{Asked: asked, Read: j.read, Trial: &t.judged, Primary: reply, Version: answer.Version}
+	c := comparison{Asked: asked, Read: j.read, Trial: &t.judged, Primary: &reply.Reply, Version: answer.Version}
 	if isSpare && ok {
 		c.Spare = spareOf(answer)
 	}

@@ -7,6 +7,7 @@ package auto
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"io/fs"
 	"math"
 	"net/http"
@@ -75,8 +76,8 @@ func sharedLifetime(h http.Header) time.Duration {
 // isImageFile reports whether the reply is the image's file of that name, and the primary gives it to a stranger too.
 func (j *job) isImageFile(ctx context.Context, t *trial, c comparison) bool {
 	target, _, _ := strings.Cut(j.req.URI, "?")
-	name, body := path.Base(target), bodyOf(c.Primary)
-	if path.Ext(name) == "" || len(body) == 0 || !j.of.image.has(ctx, t.ImageRoot, name, body) {
+	name := path.Base(target)
+	if path.Ext(name) == "" || t.reply.bodyBytes == 0 || !j.of.image.has(ctx, t.ImageRoot, name, t.reply) {
 		return false
 	}
 	if j.read.IsStranger || j.primary == nil {
@@ -98,7 +99,7 @@ type imageFiles struct {
 	dirs map[uint64][]string
 }
 
-func (f *imageFiles) has(ctx context.Context, image, name string, content []byte) bool {
+func (f *imageFiles) has(ctx context.Context, image, name string, content reply) bool {
 	root, err := os.OpenRoot(image)
 	if err != nil {
 		return false
@@ -107,10 +108,10 @@ func (f *imageFiles) has(ctx context.Context, image, name string, content []byte
 	f.once.Do(func() { f.list(ctx, root.FS()) })
 	for _, dir := range f.dirs[xxh3.HashString(name)] {
 		file := path.Join(dir, name)
-		if info, err := root.Lstat(file); err != nil || !info.Mode().IsRegular() || info.Size() != int64(len(content)) {
+		if info, err := root.Lstat(file); err != nil || !info.Mode().IsRegular() || info.Size() != content.bodyBytes {
 			continue
 		}
-		if own, err := root.ReadFile(file); err == nil && bytes.Equal(own, content) {
+		if own, err := root.ReadFile(file); err == nil && sha256.Sum256(own) == content.bodySum {
 			return true
 		}
 	}

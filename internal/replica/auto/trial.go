@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"io"
 	"maps"
 	"net/http"
@@ -21,14 +22,18 @@ import (
 )
 
 const (
-	// maxReplyBytes bounds the decoded body of an answer that is compared, and maxSpareBytes that of one that is kept.
-	maxReplyBytes, maxSpareBytes = 8 << 20, 128 << 10
+	// maxReplyBytes bounds the decoded body of an answer that is compared. One of over maxTextBytes is kept only as a
+	// digest, and so agrees only if it is the same.
+	maxReplyBytes, maxTextBytes = 16 << 20, 256 << 10
+	// maxSpareBytes bounds an answer that is kept.
+	maxSpareBytes = 128 << 10
 )
 
 // A trial is a reader's answer, and the same in the learner's terms. Only its header outlives Close.
 type trial struct {
 	*reader.Trial
 	judged       agreement.Trial
+	reply        reply
 	isComparable bool
 }
 
@@ -39,9 +44,9 @@ func (j *job) try(ctx context.Context, req *exchange.Request, atLeast id.Version
 		return nil, err
 	}
 	t := &trial{Trial: answered}
-	if reply, ok := replyOf(t.Answer, began); ok {
-		t.judged.Reply, t.isComparable = *reply, true
-	} else {
+	t.reply, t.isComparable = replyOf(t.Answer, began)
+	t.judged.Reply = t.reply.Reply
+	if !t.isComparable {
 		t.judged.Fixed = agreement.Key{1} // which agrees with nothing
 	}
 	t.noteFiles()
@@ -71,20 +76,21 @@ func isIncidental(name string) bool {
 
 var cookieExpiry = regexp.MustCompile(`(?i);\s*expires=\w+, [^;]* 2\d\d\d [^;]*`)
 
+// A reply is an answer in the learner's terms, with the digest and the length of its decoded body.
+type reply struct {
+	agreement.Reply
+	bodySum   [sha256.Size]byte
+	bodyBytes int64
+}
+
 // replyOf returns false for an answer that is too large, or cannot be decoded. It was asked for at that time.
-func replyOf(a *exchange.Answer, began time.Time) (*agreement.Reply, bool) {
+func replyOf(a *exchange.Answer, began time.Time) (r reply, ok bool) {
 	if a.Stream != nil || a.Body.IsPassing() || a.Body.Len() > maxReplyBytes {
-		return nil, false
+		return reply{}, false
 	}
-	body, err := a.Body.Bytes()
+	body, err := decoded(a)
 	if err != nil {
-		return nil, false
-	}
-	// A cookie outlasts the page, so one that differs is never taken for noise.
-	var fixed wire.Writer
-	fixed.Text(strconv.Itoa(a.Status))
-	for _, cookie := range a.Header["Set-Cookie"] {
-		fixed.Text(cookieExpiry.ReplaceAllString(cookie, ""))
+		return reply{}, false
 	}
 	var text bytes.Buffer
 	for _, name := range slices.Sorted(maps.Keys(a.Header)) {
@@ -93,32 +99,34 @@ func replyOf(a *exchange.Answer, began time.Time) (*agreement.Reply, bool) {
 		}
 	}
 	text.WriteByte('\n')
-	if !decode(&text, a.Header, body) {
-		return nil, false
+	headBytes, hash := text.Len(), sha256.New()
+	kept, err := io.Copy(io.MultiWriter(&text, hash), io.LimitReader(body, maxTextBytes))
+	rest, restErr := io.Copy(hash, io.LimitReader(body, maxReplyBytes))
+	if err != nil || restErr != nil || rest == maxReplyBytes {
+		return reply{}, false
 	}
-	reply := agreement.Reply{Status: a.Status, Fixed: agreement.KeyOf(fixed), Text: text.Bytes()}
-	reply.From, reply.To = began, time.Now()
-	return &reply, true
+	r.bodySum, r.bodyBytes = [sha256.Size]byte(hash.Sum(nil)), kept+rest
+
+	// A cookie outlasts the page, so one that differs is never taken for noise.
+	var fixed wire.Writer
+	fixed.Text(strconv.Itoa(a.Status))
+	for _, cookie := range a.Header["Set-Cookie"] {
+		fixed.Text(cookieExpiry.ReplaceAllString(cookie, ""))
+	}
+	r.Status, r.Text, r.From, r.To = a.Status, text.Bytes(), began, time.Now()
+	if rest > 0 {
+		r.Text, fixed = bytes.Clone(r.Text[:headBytes]), append(fixed, r.bodySum[:]...)
+	}
+	r.Fixed = agreement.KeyOf(fixed)
+	return r, true
 }
 
-// decode leaves a body as it is unless it is whole and in gzip.
-func decode(to *bytes.Buffer, h http.Header, body []byte) bool {
-	if h.Get("Content-Encoding") != "gzip" || h["Content-Range"] != nil || len(body) == 0 {
-		to.Write(body)
-		return true
+// decoded leaves a body as it is unless it is whole and in gzip.
+func decoded(a *exchange.Answer) (io.Reader, error) {
+	if a.Header.Get("Content-Encoding") != "gzip" || a.Header["Content-Range"] != nil || a.Body.Len() == 0 {
+		return a.Body.NewReader(), nil
 	}
-	plain, err := gzip.NewReader(bytes.NewReader(body))
-	if err != nil {
-		return false
-	}
-	n, err := to.ReadFrom(io.LimitReader(plain, maxReplyBytes+1))
-	return err == nil && n <= maxReplyBytes
-}
-
-// bodyOf returns the decoded body within a reply from [replyOf].
-func bodyOf(reply *agreement.Reply) []byte {
-	_, body, _ := bytes.Cut(reply.Text, []byte("\n\n"))
-	return body
+	return gzip.NewReader(a.Body.NewReader())
 }
 
 // A spare is an answer of the primary's that no client has had.
