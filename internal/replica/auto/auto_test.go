@@ -43,7 +43,8 @@ func TestWhatMakesACallerAResourceAndARoute(t *testing.T) {
 		{readOf("/v1/items/7?page=last", "Cookie", "a"), true, false, false},
 		{readOf("/v1/items/7?page=2", "Cookie", "a", "Accept", "text/csv"), true, false, false},
 	} {
-		got := [...]bool{c.other.Caller == first.Caller, c.other.Resource == first.Resource, c.other.Route == first.Route}
+		other := c.other
+		got := [...]bool{other.Caller == first.Caller, other.Resource == first.Resource, other.Route == first.Route}
 		if want := [...]bool{c.caller, c.resource, c.route}; got != want {
 			t.Errorf("the same caller, resource and route: %v, want %v", got, want)
 		}
@@ -97,8 +98,8 @@ func TestWhichAnswersAreTheSame(t *testing.T) {
 			t.Errorf("%s: %d bytes are kept", name, len(c.a.Text))
 		}
 	}
-	bomb := zipped(strings.Repeat("0", 2*maxReplyBytes), 1)
-	if _, ok := replyOf(&exchange.Answer{Header: headerOf(zip...), Body: exchange.NewBody([]byte(bomb))}, time.Now()); ok {
+	bomb := exchange.NewBody([]byte(zipped(strings.Repeat("0", 2*maxReplyBytes), 1)))
+	if _, ok := replyOf(&exchange.Answer{Header: headerOf(zip...), Body: bomb}, time.Now()); ok {
 		t.Error("a body was decoded beyond the bound")
 	}
 }
@@ -108,7 +109,9 @@ func TestOnlyAFileOfThatNameAndThoseBytesIsTheImages(t *testing.T) {
 	testkit.Check(t, os.MkdirAll(filepath.Join(root, "srv", "js"), 0o755))
 	testkit.Check(t, os.WriteFile(filepath.Join(root, "srv", "js", "app.js"), []byte("code"), 0o644))
 	var files imageFiles
-	for c, want := range map[[2]string]bool{{"app.js", "code"}: true, {"app.js", "edit"}: false, {"b.js", "code"}: false} {
+	for c, want := range map[[2]string]bool{
+		{"app.js", "code"}: true, {"app.js", "edit"}: false, {"other.js", "code"}: false,
+	} {
 		if got := files.has(t.Context(), root, c[0], mustReply(t, c[1])); got != want {
 			t.Errorf("the image has %q: %v", c, got)
 		}

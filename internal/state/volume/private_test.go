@@ -19,7 +19,7 @@ var netChanges = map[string]struct {
 		}
 	}, false, Same},
 	"an empty file":  {func(w *View, _ Inode) { writeFile(w, RootInode, "marker", nil) }, true, HasMore},
-	"the same bytes": {func(w *View, old Inode) { must(w.WriteAt(old, filled('a', 1), 0, 99)) }, false, Changed},
+	"the same bytes": {func(w *View, old Inode) { must(w.WriteAt(old, filled('a', 1), 0, 9)) }, false, Same},
 	"other bytes":    {func(w *View, old Inode) { must(w.WriteAt(old, []byte{'b'}, 5, 0)) }, true, Changed},
 	"a removal":      {func(w *View, _ Inode) { check(w.Unlink(RootInode, "old", 9)) }, true, Changed},
 	"a twin in its place": {func(w *View, _ Inode) {
