@@ -34,7 +34,11 @@ func TestSamplesCarryACSRFTokenAndOnlyTheImagesPublicFilesAreOfferedAsStatic(t *
 	findings{}.check(t, report)
 	const want = "[{GET / } {GET /built/assets/a.js static} {GET /fonts/a.woff static} {GET /mixed/a.png static} " +
 		"{GET /static/css/a.css static}]"
-	if got := fmt.Sprint(report.Reads); got != want || len(report.Notes) > 0 || !report.KeepAlive {
+	var reads []string
+	for _, read := range report.Reads {
+		reads = append(reads, fmt.Sprintf("{%s %s}", read.Match, read.Consistency))
+	}
+	if got := fmt.Sprint(reads); got != want || len(report.Notes) > 0 || !report.KeepAlive {
 		t.Errorf("got %+v", report)
 	}
 }
