@@ -99,6 +99,9 @@ type Mesh struct {
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
 
+	// published is a copy of remotes that is read without the lock, since each write asks for it dozens of times.
+	published atomic.Pointer[map[id.Node]*remote]
+
 	mu       sync.RWMutex
 	remotes  map[id.Node]*remote
 	watchers []func(id.Node)
@@ -139,6 +142,7 @@ func New(cfg Config) (*Mesh, error) {
 	m.server.starting.Store(cfg.Starting)
 	m.Return()
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
+	m.published.Store(new(maps.Clone(m.remotes)))
 	m.invitations.open = map[uint64]*Invitation{}
 	m.HandleStream(offerMethod, m.invitations.receive)
 	HandleJSON(m, twinMethod, m.answerTwinQuestion)
@@ -190,14 +194,11 @@ func (m *Mesh) SetPeers(addrs map[id.Node]string) {
 			m.remotes[node] = m.startRemote(node, addr)
 		}
 	}
+	m.published.Store(new(maps.Clone(m.remotes)))
 }
 
 // remote returns nil for a node that is not a peer.
-func (m *Mesh) remote(node id.Node) *remote {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.remotes[node]
-}
+func (m *Mesh) remote(node id.Node) *remote { return (*m.published.Load())[node] }
 
 // Alive reports whether node and this node hear each other. A node is always
 // alive to itself.
