@@ -13,6 +13,8 @@ The reviewers and testers that these pages mention were language models that had
 | [Round trips to the mount](round-trips.md) | Why are apps that open many files slow, and where should the server wait for them? |
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |
+| [Better anchors](quarter-anchors.md) | Why was a search by pages not adopted, and what was taken from it? |
+| [Wake-ups](wake-ups.md) | What does a small cut cost each member, and a large write? |
 | [Cheaper deltas](cheaper-deltas.md) | Why do encoding, following and checkpoints cost what they do? |
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [The write log](write-log.md) | Can a cut take the bytes of write calls from the kernel, and not stop the app? |
