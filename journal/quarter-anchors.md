@@ -32,7 +32,7 @@ The prototype takes one anchor from each quarter. The present search now does to
 | bbolt | 407 | **435** | 410 to 447 |
 | PostgreSQL | 517 | 506 | 493 to 498 |
 
-The second player changes no file's times, so its first column differs from the one above. **bbolt sends 7% more,** and is at about 1/55 with a cut for nearly each write.
+The second player changes no file's times, so its first column differs from the one above. **bbolt sends 7% more,** from between 1/51 and 1/59 at 0.74 cuts a write.
 On the running system Quaystall sends 1/49.5 at 0.56 cuts a write, with [fewer commit notices](wake-ups.md) too. At 8 GiB it was not measured.
 
 Marks are now found by one pass of AVX2, or as before on other processors, with the same result. A sketch takes 0.9 µs, where it took 1.9 (`go test ./internal/state/delta -bench Sketch`).

@@ -53,7 +53,7 @@ Ocean distances, reads' waits and failovers were not timed on real processes.
 
 **Go's monitor thread** was the surprise: 33% of a witness's samples, 18% of a replica's and 6% of the primary's. Any ordinary system call wakes it, and it then polls every 70 µs until all processors are idle,
 which they are not while one is in `fdatasync`. A sync now gives up its processor first, and the monitor's timers may be 300 µs late. It is down to 17, 10 and 5%.
-A slack of 1 ms saved more, but a goroutine that finds every processor in a system call waits twice the slack. Threads inherit slack, so it is taken back from those that the monitor starts, and from containers.
+The slack is kept short because a goroutine that finds every processor in a system call waits twice the slack. Threads inherit slack, so it is taken back from those that the monitor starts, and from containers.
 
 **Locks.** A group reads its log's bounds and last term from a snapshot, and the mesh's table of nodes is read without a lock. Neither showed in the profiles of one service, and neither was timed.
 

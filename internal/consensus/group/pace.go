@@ -8,7 +8,7 @@ package group
 //   - A copy that nobody reads hears of commits with the next entries, and applies them in batches.
 //
 // Each is a limit on a rate, so an entry that comes alone never waits. None bears on safety: it is as if
-// a disk or a link were a little slower.
+// a disk or a link were a little slower. See journal/wake-ups.md.
 
 import (
 	"slices"
