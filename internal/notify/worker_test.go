@@ -30,7 +30,7 @@ func TestAWorkerMissesNoRaiseAndLeavesNothingWhenIdle(t *testing.T) {
 
 // The bubble would report the goroutine, since its clock stops with the test.
 func TestAWorkerThatIsSeldomRaisedDoesNotLinger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var calls atomic.Int64
 		w := NewWorker(func() { calls.Add(1) })
 		for range 3 * busyStarts { // It lingers after these,

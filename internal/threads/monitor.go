@@ -71,7 +71,8 @@ func (m *monitor) setSlowed(slowed bool) {
 	m.slowed = slowed
 
 	count := readMetric("/sched/threads/total:threads")
-	if m.sinceReview++; count == m.others && m.sinceReview < reviewIntervals {
+	m.sinceReview++
+	if count == m.others && m.sinceReview < reviewIntervals {
 		return
 	}
 	m.others, m.sinceReview = count, 0
