@@ -17,7 +17,7 @@ The searches took turns on each cut. The prototype checks a delta against its ow
 | PostgreSQL, pgbench | 508, 151 | 642, 153 | **642, 166** |
 
 It would save SQLite's log a third of the encoder, which is 5% of the node. But it sends more for the other three stores, is slower for PostgreSQL, and takes 9 MiB for each service.
-Closing those gaps was not tried. It was not adopted.
+Closing those gaps was not tried. It was not adopted, and is the commit "delta: try a search by pages".
 
 ## What it showed
 
