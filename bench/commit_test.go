@@ -99,7 +99,8 @@ func BenchmarkLargeWrite(b *testing.B) {
 			}
 			after := c.Sample()
 			cpu := func(node string) float64 { return (after.Nodes[node].CPU - before.Nodes[node].CPU).Seconds() }
-			table.Notef(filepath.Base(build), "%.0f MB/s; seconds of CPU: the primary's node %.1f, the near one %.1f, the app %.1f",
+			table.Notef(filepath.Base(build),
+				"%.0f MB/s; seconds of CPU: the primary's node %.1f, the near one %.1f, the app %.1f",
 				files*fileBytes/1e6/after.At.Sub(before.At).Seconds(), cpu(homeNode), cpu(nearNode),
 				(after.Nodes[homeNode].AppCPU - before.Nodes[homeNode].AppCPU).Seconds())
 			service.Verify()

@@ -78,7 +78,8 @@ func (s *session) sendMessages() error {
 		broken(err)
 	}
 	s.remote.outbox.drainTo(ctx, &messageWriter{
-		conn: h.conn, hasRoom: h.conn.NetConn().(*greetedConn).HasRoom, fail: broken, ended: ctx.Done(), topics: topicEncoder{},
+		conn: h.conn, hasRoom: h.conn.NetConn().(*greetedConn).HasRoom,
+		fail: broken, ended: ctx.Done(), topics: topicEncoder{},
 	})
 	return context.Cause(ctx)
 }
