@@ -24,14 +24,16 @@ const (
 	// processorsPerBusyPoll keeps most of a node for its other work, whatever its tenants do.
 	processorsPerBusyPoll = 4
 	// A yield that takes crowdedYield gave the processor to a stranger, and requests waited
-	// for it where they would have woken a sleeper. No busy poll begins for crowdedRest after it.
-	crowdedYield, crowdedRest = time.Millisecond, 50 * time.Millisecond
+	// for it where they would have woken a sleeper. That happens now and then beside idle processors too.
+	// But if it comes within crowdedGap of the last, or of a rest, no busy poll begins for crowdedRest.
+	crowdedYield, crowdedGap, crowdedRest = time.Millisecond, 5 * time.Millisecond, 50 * time.Millisecond
 )
 
 var (
 	epoch     = time.Now()
 	busyPolls atomic.Int32 // in all mounts
-	restUntil atomic.Int64 // since the epoch
+
+	restUntil, suspectUntil atomic.Int64 // since the epoch
 )
 
 // busyPoll decides when the server waits for a request awake. Being woken takes
@@ -101,9 +103,19 @@ func resting() bool { return int64(time.Since(epoch)) < restUntil.Load() }
 func (p *busyPoll) pause() bool {
 	began := time.Since(epoch)
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // never fails
-	if now := time.Since(epoch); now-began > crowdedYield {
-		restUntil.Store(int64(now + crowdedRest))
+	if now := time.Since(epoch); now-began > crowdedYield && restIfCrowded(began, now) {
 		p.cancel()
 	}
 	return p.due()
+}
+
+// restIfCrowded takes the times of a yield that went to a stranger, and reports whether busy polls now rest.
+func restIfCrowded(began, ended time.Duration) bool {
+	crowded := int64(began) < suspectUntil.Load()
+	if crowded {
+		ended += crowdedRest
+		restUntil.Store(int64(ended))
+	}
+	suspectUntil.Store(int64(ended + crowdedGap))
+	return crowded
 }

@@ -3,6 +3,7 @@ package fusedev
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestAHandOffEndsTheBusyPoll(t *testing.T) {
@@ -33,5 +34,21 @@ func TestAStreakGetsAShortSliceOnlyWhereBusyPollsFail(t *testing.T) {
 	restUntil.Store(lasting)
 	if !s.needsShortSlice() {
 		t.Error("a server on a crowded machine gets no short slice")
+	}
+}
+
+func TestBusyPollsRestOnlyIfTheyKeepLosingTheirProcessor(t *testing.T) {
+	defer restUntil.Store(restUntil.Load())
+	defer suspectUntil.Store(suspectUntil.Swap(0))
+	const slice, soon, later = 3 * time.Millisecond, crowdedGap / 2, 2 * crowdedGap
+	now := time.Duration(0)
+	for i, yield := range []struct {
+		after time.Duration
+		rests bool
+	}{{later, false}, {later, false}, {soon, true}, {crowdedRest + soon, true}, {crowdedRest + later, false}} {
+		now += yield.after + slice
+		if rests := restIfCrowded(now-slice, now); rests != yield.rests {
+			t.Errorf("after yield %d, resting is %v", i, rests)
+		}
 	}
 }
