@@ -119,7 +119,8 @@ func TestAnUnchangedDirectoryIsListedWithNoRequest(t *testing.T) {
 		eventually(t, "a listing needs no request", func() bool {
 			var got []string
 			requests := requestsDuring(p.Mount, func() { got = p.list(".") })
-			if slices.Sort(got); !slices.Equal(got, want) {
+			slices.Sort(got)
+			if !slices.Equal(got, want) {
 				t.Fatalf("after %s, the listing is %v", change.Op, got)
 			}
 			return requests["opendir"]+requests["readdir"]+requests["readdirplus"] == 0

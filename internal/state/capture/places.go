@@ -18,7 +18,8 @@ const (
 	dotOffset, dotDotOffset = 1, 2
 	// offsetBits keeps the offsets of names clear of [offerOffset].
 	offsetBits = 61
-	// maxPlaces bounds the places that are kept, beyond those of the last directory to be sorted.
+	// maxPlaces bounds the places that are kept, beyond those of the last directory to be sorted. A volume with more
+	// files than that may have one for each, or listings of two huge directories would keep displacing each other.
 	maxPlaces = 1 << 20
 	// A directory of up to fewNames is sorted again for each request.
 	fewNames = 64
@@ -118,11 +119,12 @@ func (d *sortedDirs) sort(view *volume.View, dir volume.Inode) (sorted, error) {
 	}
 	s, _ := d.get(dir)
 	s = s.movedTo(names)
+	_, _, files := view.Usage()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.remove(dir)
 	for other := range d.byDir {
-		if d.places <= maxPlaces {
+		if d.places <= max(maxPlaces, int(files)) {
 			break
 		}
 		d.remove(other)

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -23,12 +24,11 @@ import (
 // See journal/idle-files.md.
 
 const (
-	// A mount begins to watch its files once a pass has had to visit manyFiles.
+	// A mount begins to watch its files once a pass has had to visit manyFiles. So many may also stay logged, however
+	// idle they are. A logged file has to be flushed before it can rest, which is dear after a burst.
 	manyFiles = 32
 	// restAfter is three ticks of the slowest clock that Linux gives files.
 	restAfter = 30 * time.Millisecond
-	// A logged file has to be flushed before it can rest, which is too dear for a pause between two bursts.
-	restLoggedAfter = 5 * time.Second
 )
 
 // rest is what a node remembers for the sake of resting.
@@ -75,6 +75,7 @@ func (m *Mount) restFiles(began time.Time) {
 	if nodes.wakeDirtied() {
 		m.fs.changes.Add(1)
 	}
+	idleLogged := map[volume.Inode]time.Duration{}
 	for _, f := range m.tracked {
 		inode := volume.Inode(f.Node)
 		isCopied := slices.ContainsFunc(m.copied, func(c flusher.File) bool { return c.Node == f.Node })
@@ -82,9 +83,15 @@ func (m *Mount) restFiles(began time.Time) {
 			continue
 		}
 		idle := nodes.restIfIdle(inode, began, f.Writable)
-		if m.spared[inode] && idle > restLoggedAfter && len(m.tracked) >= manyFiles {
-			m.fs.log.leave(inode, false)
+		if m.spared[inode] && idle > restAfter && m.logged > manyFiles {
+			idleLogged[inode] = idle
 		}
+	}
+	idlest := slices.SortedFunc(maps.Keys(idleLogged), func(a, b volume.Inode) int {
+		return cmp.Compare(idleLogged[b], idleLogged[a])
+	})
+	for _, inode := range idlest[:max(0, min(len(idlest), m.logged-manyFiles))] {
+		m.fs.log.leave(inode, false)
 	}
 }
 

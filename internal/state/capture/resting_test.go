@@ -146,3 +146,47 @@ func TestAFileThatIsWrittenThroughIsStillSuspectAfterARest(t *testing.T) {
 		t.Errorf("%d files can be written through", len(files))
 	}
 }
+
+func TestOnlyTheLoggedFilesThatWereWrittenLastStayInPasses(t *testing.T) {
+	t.Parallel()
+	const files = 4 * manyFiles
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	for i := 1; i <= files; i++ {
+		p.must(create(i, fmt.Sprint(i)))
+	}
+	for lap := range uint64(3) {
+		for i := 1; i <= files; i++ {
+			for range 2 { // The second write is logged, and stays dirty.
+				p.must(call{Op: "write", Slot: i, Offset: 4000 * int64(lap), Len: 5000, Seed: lap})
+				p.commit()
+			}
+		}
+		eventually(t, "few files are visited", func() bool {
+			p.commit()
+			return p.countFlushed() <= manyFiles
+		})
+	}
+	p.commitAndCompare()
+	if stats := p.Stats(); stats.LoggedCalls < files || stats.LogDifferences > 0 {
+		t.Errorf("%+v", stats)
+	}
+}
+
+// BenchmarkManyStores writes to one of many open files before each cut.
+func BenchmarkManyStores(b *testing.B) {
+	const files = 5000
+	for name, opts := range map[string]Options{"passes": {}, "log": withLog(b, Options{})} {
+		b.Run(name, func(b *testing.B) {
+			r, p := newRand(b), startPrimary(b, newVolume(b, volume.Options{}), opts)
+			for i := range files {
+				p.must(create(i, fmt.Sprint(i)))
+			}
+			p.awaitRest()
+			for seed := uint64(0); b.Loop(); seed++ {
+				p.must(call{Op: "write", Slot: r.IntN(files), Len: 4096, Seed: seed})
+				p.commit()
+			}
+			b.ReportMetric(float64(p.countFlushed()), "files/pass")
+		})
+	}
+}
