@@ -50,8 +50,17 @@ func (a *answers) askedAgain(thread uint32) {
 
 // noteNewNames must come between a change to a directory and its answer.
 func (fs *fileSystem) noteNewNames(thread uint32, dir volume.Inode) {
-	a, unused := &fs.answers, fs.opts.Follow
+	fs.nodes.withNode(dir, func(n *node) { n.listings.mixed = n.listings.begun })
+	if fs.takeUnusedAnswers(thread, dir) || fs.opts.Follow {
+		fs.outdateAttrs(dir)
+	}
+}
+
+// takeUnusedAnswers reports whether another thread may have one about a directory. If so, the caller must notify.
+func (fs *fileSystem) takeUnusedAnswers(thread uint32, dir volume.Inode) (unused bool) {
+	a := &fs.answers
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	delete(a.byThread, thread)
 	for other, about := range a.byThread {
 		if about == dir {
@@ -59,14 +68,8 @@ func (fs *fileSystem) noteNewNames(thread uint32, dir volume.Inode) {
 			unused = true
 		}
 	}
-	fs.nodes.withNode(dir, func(n *node) {
-		unused, n.answerUnused = unused || n.answerUnused, false
-		n.listings.mixed = n.listings.begun
-	})
-	a.mu.Unlock()
-	if unused {
-		fs.outdateAttrs(dir)
-	}
+	fs.nodes.withNode(dir, func(n *node) { unused, n.answerUnused = unused || n.answerUnused, false })
+	return unused
 }
 
 // outdateAttrs makes the kernel forget a file's attributes, and drop any that are on their way.
