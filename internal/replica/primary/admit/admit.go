@@ -50,7 +50,7 @@ type Ticket struct {
 	MayPoll bool
 	// SpareFiles is how many connections the app can take beside its open streams, and still have some left for others.
 	SpareFiles int64
-	// ForMany marks a write whose refusal would cost other clients too, so that its client's polls do not count against it.
+	// ForMany marks a write whose refusal would cost other clients too. Its client's polls do not count against it.
 	ForMany bool
 	// Alone marks a write that is to have a cut to itself, but for writes that are slow.
 	// It may be set until [Controller.EnqueueWrite].

@@ -188,7 +188,9 @@ func (c *Lane[T]) judge(now time.Duration) {
 func (c *Lane[T]) Finished(now time.Duration, t *Ticket[T]) {
 	c.waiting.Done(&t.place)
 	c.limit.finished(now, t, c.bearableTime(now))
-	isFarBehind := c.waiting.Len() > 0 && now-c.waiting.Oldest().Arrived > slowdownTimeInApp
+	// Gateways keep most of a backlog to themselves, so the queue here may be short, and only lasting.
+	waited := now - min(c.WaitingSince(), now)
+	isFarBehind := waited > slowdownTimeInApp || waited > 2*targetWait && now-c.slowdown.behind.began > slowdownTimeInApp
 	if isFarBehind && !c.trend.overloaded && c.slowdown.explains(now, c.waiting.Len()) {
 		c.limit.makeRoomFor(c.slowdown.proven)
 	}

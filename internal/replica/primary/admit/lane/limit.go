@@ -190,6 +190,9 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 	}
 	if meanTime < min(bearableTime, l.deadline/3) {
 		least = max(least, float64(min(l.allowed, usualLimit)))
+		if next < float64(l.allowed) && least >= float64(l.allowed) { // It may not fall, so it must be able to try a rise.
+			l.bestTime = meanTime
+		}
 	}
 	l.allowed = int(math.Round(min(max(next, least), MaxRunning)))
 }
