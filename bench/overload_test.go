@@ -20,8 +20,9 @@ import (
 var (
 	overloadExcess    = flag.Bool("overload-excess", true, "BenchmarkOverload offers more than the capacity, and then makes a move and a stall")
 	overloadFailovers = flag.Int("overload-failovers", 1, "how many failovers BenchmarkOverload then makes")
-	overloadWithheld  = flag.Int("overload-withheld", 1, "how many times BenchmarkOverload then has a host withhold a third of the primary's processors")
-	overloadCapacity  = flag.Float64("overload-capacity", 0, "requests/s that BenchmarkOverload takes for the capacity, so that two builds get the same load (default: it measures)")
+	overloadWithheld  = flag.Int("overload-withheld", 1,
+		"how many times BenchmarkOverload then has a host withhold a third of the primary's processors")
+	overloadCapacity = flag.Float64("overload-capacity", 0, "requests/s that BenchmarkOverload takes for the capacity, so that two builds get the same load (default: it measures)")
 )
 
 const (

@@ -67,6 +67,7 @@ The reviewers and testers that these pages mention were language models that had
 |---|---|
 | [The gateway](gateway.md) | How is a new primary found without a storm? |
 | [Overload](overload.md) | How many requests enter the app, and which are refused? |
+| [One window at the gateway](window.md) | Where does a backlog wait, who goes first, and when does a hanging write restart the app? |
 | [Hiding work](hiding-work.md) | For how long are readers kept from work that may never end? |
 | [The four parts of a primary](primary-parts.md) | Which part admits, commits, shows and drains, and under which lock? |
 | [At most once](at-most-once.md) | How do request IDs commit with their effects? |

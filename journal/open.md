@@ -144,19 +144,14 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **Refusals can take half of a small node's CPU.** With one core for a gateway and its app, useful answers at four times capacity are 18–28% of it for the quickest app, 67–73% for Quaystall,
   and 81–108% for the others. At twice the load three cases of eight miss 90%, with 67–89%. The two quick apps' p99 is then up to 2.4 s ([the table](overload.md#where-it-stands)).
   A node that serves HTTPS lacks the cheaper refusals. **With two cores, five cases of eight miss 90% at four times capacity, and three at twice** ([the table](overload.md#with-two-cores)).
-  The clients were short of CPU in the heaviest of those, and nodes of more cores have not been measured. Neither table has been measured again with [the balancer](balancer.md).
+  The clients were short of CPU in the heaviest of those, and nodes of more cores have not been measured. Both tables are from before [the balancer](balancer.md) and [the window](window.md).
 - [Refusals of many small services](bugs/many-small-services-saturated-a-node.md) are tested only in virtual time. Whether they end the fleet's overload after the loss of a site is not known.
 - Live readers may still restart in an overload of a one-core node. Since they were given longer to drain, **one was started in 6 overloads** on one core, and none in 27 on two. That is too few to show a gain.
-- **On one-core nodes, five failovers of eight at 80% had refusals, and two were normal within 5 s.** The abandoned attempts of a backlog take the spare CPU
-  ([why](overload.md#why-a-failover-at-80-becomes-an-overload)). Waits were also not normal within 5 s after 6 of 24 overloads, 3 of 8 moves and 2 of 8 stalls. Those were not traced.
-  **On two cores, three of fourteen had refusals, and four were not normal within 5 s.** The worst on one core left **6,744 requests unanswered** after 30 s of retries. [Three designs](overload.md#three-designs-that-did-not-end-it) did not end that.
-  With [more threads](overload.md#why-linearizable-fails-over-worse) on two cores, Quaystall at `linearizable` had refusals in **one failover of 14**, against 7 of 18. No gain was shown in the other apps' failovers, and the two-core table was not run again.
-  The reader that restarts at a failover is still very slow for seconds, so its reads wait for the primary's cuts. Nodes of three to five cores get those threads too, and were not measured.
+- **Failovers at 80% were measured only on a crowded machine,** and some still took over 5 s ([the runs, and what stands in the way](window.md)). The reader that restarts at a failover is slow for seconds, so its reads wait for the primary's cuts.
 - While a primary is near its capacity, reads move between it and a nearby copy about once a second, and waits swing with them. **The reopening app's waits were not normal again after a stall in three runs of four.**
 - **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/reference/http.md#overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
-- An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests of overloads use seed 1.
-  The slow lock's p99 just misses its bound with one seed in six, and the very slow apps miss theirs with [many](bugs/an-overload-seemed-over-while-the-limit-doubled.md). Behind a lock of uneven times near 50 ms, chance gains take the limit to 90, and the p99 to 5 s.
+- An app that takes 100 ms or more for each request in turn is given 32 at first, and again after each move. The slow lock's p99 just misses its bound with one seed in eight.
 - A node that has handed over as it stops often logs `stopping without a handover`, because success ends the context first.
 - The bottlenecks `disk` and `link` are tested only with made-up counters. A slow disk at another member is reported as `link`.
 

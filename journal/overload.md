@@ -4,7 +4,7 @@
 writes into the app and queued the rest for 10 s, so nearly all work was done for clients that had gone. Cuts stopped being quiet,
 readers stood still, and their reads fell on the primary. A handover could not drain the app. `make bench-overload` reproduces it.
 
-[docs/reference/http.md](../docs/reference/http.md#overload) says what is done now, and the tables for [one core](#where-it-stands) and [two](#with-two-cores) how well.
+The gateway's part has since been [replaced](window.md). [docs/reference/http.md](../docs/reference/http.md#overload) says what is done now, and the tables for [one core](#where-it-stands) and [two](#with-two-cores) how well.
 
 ## How many requests enter the app
 

@@ -5,8 +5,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"syscall"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 

@@ -8,7 +8,8 @@ const (
 	demandSlack, risenBy = 1.1, 750 * time.Millisecond
 	// The best rate falls by half in a minute. It counts only if it has been measured over provenAfter.
 	bestDecay, provenAfter = 0.994, 2 * time.Second
-	usualPeriods           = 3
+	// The usual rate is averaged over usualPeriods.
+	usualPeriods = 3
 	// A backlog is an overload too once it is mostWork for the service, or has lasted for longestBacklog.
 	mostWork, longestBacklog = MaxWait / 2, 3 * MaxWait
 	// A backlog that takes less than leastDrain of the service's work is not shrinking.
@@ -35,11 +36,12 @@ type demand struct {
 
 	// usual is a moving average of the rate of answers, and best about its highest recent value. Answers
 	// have been coming for answeredFor.
-	usual, best  float64
-	answeredFor  time.Duration
-	hasProof     bool
+	usual, best float64
+	answeredFor time.Duration
+	hasProof    bool
+	// Until excusedUntil, the retries of an outage are expected.
 	excusedUntil time.Duration
-	// excess is the work that has come beyond the best rate, since the queue last shrank.
+	// excess is the work that has come beyond the best rate while the queue has not been shrinking.
 	excess  time.Duration
 	emptyAt time.Duration
 
@@ -80,7 +82,8 @@ func (d *demand) judge(now time.Duration, waiting int, presentRate float64) (t t
 	rate, offered := float64(d.answers)/elapsed.Seconds(), float64(d.arrivals)/elapsed.Seconds()
 	d.usual += (rate - d.usual) / usualPeriods
 	d.best = max(d.usual, bestDecay*d.best)
-	isBehind := waiting > 0 && float64(d.lastWaiting-waiting) <= leastDrain*float64(d.answers)
+	// A request whose client has left will be back.
+	isBehind := waiting > 0 && float64(d.lastWaiting-waiting-d.cancelled) <= leastDrain*float64(d.answers)
 	isDeserted := d.abandoned >= leastSamples && 2*d.abandoned > d.answers
 	switch {
 	case !isBehind:

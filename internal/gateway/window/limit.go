@@ -25,6 +25,10 @@ const (
 	abandonedAfter = 3 * time.Second
 	// strictFor follows a time in which clients have left or were refused. It outlasts their retries.
 	strictFor = 5 * time.Second
+	// The least rate is leastShare of the best that the service has lately shown.
+	leastShare = 0.7
+	// mostLoose is the most that a loose window allows for.
+	mostLoose = 200 * time.Millisecond
 	// memory is the time over which the rate is averaged.
 	memory = 400 * time.Millisecond
 	// The ceiling falls by perRefusal and rises by perAnswer, so it is steady when one request in twelve is refused.
@@ -67,6 +71,9 @@ type limit struct {
 	// rate is in answers a second, and ownTime is the mean time of a request outside any member's queue.
 	rate    float64
 	ownTime time.Duration
+	// leastRate is taken for the rate if that is less. A delay may come from the retries of those that the window keeps
+	// out, and would otherwise close it.
+	leastRate float64
 	// Requests also queue unseen: inside the app, for a processor, or on a link. usualWork is what their work takes
 	// without that, and inflation is the rest. It counts as delay only while there is other evidence of a queue, since
 	// it may as well come from a further quorum or a slow server that the app calls.
@@ -97,6 +104,7 @@ type round struct {
 	// busy leaves out most of any long gap between samples, so that a stall does not lower the rate.
 	busy             time.Duration
 	answers, samples int
+	isUnderPressure  bool
 	// These are sums over the answers.
 	own, work, inflation, delay time.Duration
 	inFlight                    int
@@ -129,6 +137,7 @@ func (l *limit) noteAnswer(now time.Duration, o Outcome, inFlight int) time.Dura
 	work := max(own-o.Trip, 1)
 	r.answers, r.inFlight = r.answers+1, r.inFlight+inFlight
 	r.own, r.work, r.delay = r.own+own, r.work+work, r.delay+delay
+	r.isUnderPressure = r.isUnderPressure || o.IsUnderPressure
 	if l.usualWork > 0 && (o.IsUnderPressure || now < l.strictUntil) {
 		r.inflation += work - l.usualWork
 		delay += max(work-l.usualWork, 0)
@@ -182,7 +191,9 @@ func (l *limit) endRound(isCalm bool) {
 }
 
 func (l *limit) learnUsualWork(work time.Duration, isCalm bool) {
-	switch isSmallest := l.round.inFlight <= fewRequests*l.round.answers; {
+	// At the least rate the window shrinks no further. Unless CPU is short, it is the app that has become slower.
+	isSmallest := l.round.inFlight <= fewRequests*l.round.answers || l.rate < l.leastRate && !l.round.isUnderPressure
+	switch {
 	case l.usualWork == 0:
 		l.usualWork = work
 	case work < l.usualWork, isSmallest && !isCalm: // No smaller window would shorten it.
@@ -206,10 +217,11 @@ func (l *limit) size(now, delay time.Duration, isOverloaded bool) int {
 	}
 	each := l.ownTime - l.inflation + delay
 	if l.isLoose {
-		each += min(l.inflation+l.spread, longDelay) // Unbounded, they would grow with the window.
+		each += min(l.inflation+l.spread, mostLoose) // Unbounded, they would grow with the window.
 	}
-	size := l.stuck + l.rate*max(each, delay).Seconds()
-	return int(min(max(size+1+math.Sqrt(l.rate*delay.Seconds()), float64(least)), cmp.Or(l.ceiling, math.Inf(1))))
+	rate := max(l.rate, l.leastRate)
+	size := l.stuck + rate*max(each, delay).Seconds()
+	return int(min(max(size+1+math.Sqrt(rate*delay.Seconds()), float64(least)), cmp.Or(l.ceiling, math.Inf(1))))
 }
 
 // leastToHold returns how many requests must be in flight for a delay to turn the window on.

@@ -63,8 +63,10 @@ type model struct {
 
 	// There is no primary until upAt. The processor is busy until idleAt, and its host withholds it for stall in 100 ms.
 	upAt, idleAt, stall time.Duration
-	busy                int
-	inside              []*attempt
+	// isCrowded has the node report a shortage of CPU that others cause.
+	isCrowded bool
+	busy      int
+	inside    []*attempt
 
 	jobs []*job
 	// refusedAfter has how long each refusal took.
@@ -243,7 +245,7 @@ func (m *model) admit() {
 
 func (m *model) reply(a *attempt, fate Fate) {
 	o, sent := a.outcome, a.outcome.Took
-	o.Fate, o.Trip, o.IsUnderPressure = fate, a.trip, m.idleAt-m.Now > 10*ms
+	o.Fate, o.Trip, o.IsUnderPressure = fate, a.trip, m.isCrowded || m.idleAt-m.Now > 10*ms
 	m.At(m.Now+a.trip/2, func() {
 		if a.isOver {
 			return

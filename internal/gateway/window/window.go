@@ -5,6 +5,7 @@
 // enough that they are answered while their clients still wait (limit.go). The rest wait here, where they cost least.
 //
 //   - Clients take turns (package line), and one that has less than an equal share of the window does not wait at all.
+//     One that sends most of the requests gives way to all others (flood.go).
 //   - A request that has waited for long joins the backlog, which gets the room that new requests leave. So after a
 //     failover, waits are normal again as soon as the service is back, and not only when the backlog is gone.
 //   - If demand has outgrown the service (demand.go), there is no backlog. The excess is refused as it arrives.
@@ -254,6 +255,7 @@ func (w *Window) advance(now time.Duration) {
 		w.limit.isLoose = !w.demand.isImpatient
 	case steady:
 	}
+	w.limit.leastRate = leastShare * w.demand.best
 	if w.demand.isTooHigh {
 		w.limit.isLoose, w.limit.strictUntil = false, now+strictFor
 	}
@@ -306,7 +308,8 @@ func (w *Window) allowedFor(now time.Duration, client string) int {
 	if w.flood.isFrom(now, client) {
 		delay = w.limit.backlogDelay()
 	} else if w.flood.exists(now) {
-		return max(int(max(w.limit.rate, w.demand.best)*(min(w.limit.ownTime, 2*besideFlood)+besideFlood).Seconds()), manyRequests)
+		each := min(w.limit.ownTime, 2*besideFlood) + besideFlood
+		return max(int(max(w.limit.rate, w.demand.best)*each.Seconds()), manyRequests)
 	}
 	if oldest := w.oldestBacklogged(); oldest != nil {
 		delay += urgency(now - oldest.place.Arrived)

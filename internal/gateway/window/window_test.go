@@ -115,6 +115,39 @@ func TestPatientClientsAreRefusedNothingInASlowdown(t *testing.T) {
 	}
 }
 
+// Requests wait side by side for a processor, for a time that keeps changing, and that no window would shorten.
+func TestAnAppOnACrowdedMachineIsRefusedNothing(t *testing.T) {
+	for seed := range *seeds {
+		for _, worstLag := range []time.Duration{150 * ms, 410 * ms} {
+			m := newModel(service{cpu: 2 * ms, workers: 1000, work: 10 * ms, trips: near[:1+2*(seed%2)]}, seed)
+			m.isCrowded = true
+			for range 50 {
+				m.work, m.upAt = 10*ms+time.Duration(m.rng.Int64N(int64(worstLag))), m.Now+time.Duration(m.rng.IntN(300))*ms
+				m.offer(0.32, 2*time.Second)
+			}
+			t.Logf("with lags of up to %v, p99 is %v", worstLag, m.wait(0.99, 0, m.Now-MaxWait))
+			if len(m.refusedAfter) > 0 {
+				t.Errorf("seed %d: %d are refused", seed, len(m.refusedAfter))
+			}
+		}
+	}
+}
+
+// The server that it calls is slower. Some clients leave, but to send fewer requests would help none of them.
+func TestAnAppThatBecomesSlowerGoesOnServingThoseWhoWait(t *testing.T) {
+	for seed := range *seeds {
+		m := newModel(service{cpu: 2 * ms, workers: 1000, work: 20 * ms, trips: near}, seed)
+		m.isImpatient = true
+		m.offer(0.3, 10*time.Second)
+		m.work = 400 * ms
+		began := m.offer(0.3, 30*time.Second)
+		m.RunUntil(m.Now + 5*time.Second)
+		if wait := m.wait(0.5, began+20*time.Second, m.Now); wait > 2*m.work {
+			t.Errorf("seed %d: the median wait is %v, and %d are refused", seed, wait, len(m.refusedAfter))
+		}
+	}
+}
+
 func TestAFloodGetsOnlyItsOwnRequestsRefused(t *testing.T) {
 	forEachModel(t, func(t *testing.T, m *model) {
 		began := floodBesideOthers(m)
