@@ -18,7 +18,7 @@ an eBPF ring instead, and gave 6.3 and 18 ms. But it lost any `writev`, and any 
 | `capture/logstate.go` | When a mount has a log: from its 24th cut in 3 s, until it is idle or the log is of no use. The programs are attached only while some log is open. |
 | `capture/audit.go`, `dispute.go` | The comparison of the log with writeback. In `compare` mode every cut also flushes the logged files, and a difference fails the mount. |
 | `capture/sweep.go` | Each cut starts the writeback of a few pages of a logged file. |
-| `capture/prompt.go`, `primary/pipeline/prompt.go` | **Prompt cuts**, during a burst, which list the running writes and do not wait for them. They leave out small disposable files, which other cuts copy by value. They release no response, and no read needs them. |
+| `capture/prompt.go`, `primary/pipeline/prompt.go` | **Prompt cuts**, during a burst, which list the running writes and do not wait for them. They leave out small disposable files, which other cuts copy by value. At first they released no response; [now they do](prompt-responses.md). |
 | `primary/ship.go` | Up to three cuts are encoded at once, each while `health` is asked about it. This needs no log. |
 
 ## Where the bytes come from
@@ -254,8 +254,7 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
 1. In `compare` mode the present design has passed two rounds of the soak and twenty short ones, of which CI now plays four, and Redis, SQLite, PostgreSQL and MariaDB through a power loss
    and a move. Run **all of `make soak` and `make promises`** with `DRIFTWELL_WRITE_LOG=compare` and then `always`. The rig fails on a difference.
    It has run on one kernel only, a 7.3 without preemption. arm64 has no log.
-2. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
-   `test/sim` prompt cuts too.
+2. Prompt cuts [now release responses](prompt-responses.md), and `test/sim` takes them.
 3. **A day at 8 GiB** on separate machines.
 4. **Other stores.** In one pair of runs on six crowded cores, bbolt made 1,139 bookings a second without the log and 1,201
    with it, and a rollback journal 430 and 450. PostgreSQL and plain files have not been timed.
