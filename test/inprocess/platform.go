@@ -198,6 +198,8 @@ func (m *mount) CutPromptly(ctx context.Context, freezer capture.Freezer, seal f
 // promptCuts follows the variable that turns on a real node's write log.
 var promptCuts = os.Getenv("DRIFTWELL_WRITE_LOG") == "on"
 
+func (*mount) Pace(int64) {}
+
 func (*mount) CanCutPromptly() bool { return promptCuts }
 
 func (m *mount) Stats() capture.Stats {

@@ -248,7 +248,9 @@ func (p *primary) seal(judged watchedCut, isPrompt bool) error {
 	p.cutting = false
 	p.noteSeal(isPrompt)
 	isReported, quiet := p.judgeCut(judged, cut != nil), judged.Verdict.Quiet
-	p.pipeline.Sealed(p.now(), commit.Sealing{Version: p.head.Version(), Empty: cut == nil, Ships: isReported})
+	p.pipeline.Sealed(p.now(), commit.Sealing{
+		Version: p.head.Version(), Empty: cut == nil, Ships: isReported, GrownBytes: p.pretendGrowth(cut != nil),
+	})
 	if !isReported {
 		return nil
 	}

@@ -34,6 +34,15 @@ func (p *primary) dawdling() time.Duration {
 	return 100 * time.Millisecond
 }
 
+// pretendGrowth now and then has a cut pass for that of a large file, so that the app is paced.
+func (p *primary) pretendGrowth(madeVersion bool) (bytes int64) {
+	if !p.w.WriteLog || !madeVersion || !p.w.oneIn(20) {
+		return 0
+	}
+	p.w.Counts["large file"]++
+	return p.w.rng.Int64N(16 << 20)
+}
+
 func (p *primary) noteSeal(isPrompt bool) {
 	if isPrompt {
 		p.w.Counts["prompt cut"]++

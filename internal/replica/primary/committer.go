@@ -22,6 +22,7 @@ type CutMount interface {
 	CutPromptly(ctx context.Context, freezer capture.Freezer, seal func() error) error
 	CanCutPromptly() bool
 	WriteBackEarly()
+	Pace(allowanceBytes int64)
 	Hold() (release func())
 	Activity() <-chan struct{}
 }

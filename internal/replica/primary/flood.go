@@ -51,6 +51,16 @@ func (w *floodWatch) stepped() bool {
 	return grown && quota > 0 && quota-used < floodRoomBytes
 }
 
+// growth returns how much of what has been written since the last cut has added to the state, for the sake of pacing.
+// Near the quota it returns zero, since a flood must not be cut into steps too small to be seen.
+func (w *floodWatch) growth(writtenBytes int64) int64 {
+	used, quota, _ := w.head.Usage()
+	if quota > 0 && quota-used < 2*floodRoomBytes {
+		return 0
+	}
+	return max(min(used-w.cutBytes, writtenBytes), 0)
+}
+
 // beforeSeal returns an error if the cut must be undone. A flood that is still running will fail the mount in a moment.
 // If the last of the overdraft were committed first, the app could never start again, and so no DELETE could run.
 func (w *floodWatch) beforeSeal(writeIsRunning bool) error {

@@ -214,6 +214,7 @@ func (r *rig) CutPromptly(ctx context.Context, freezer capture.Freezer, seal fun
 	return r.Cut(ctx, freezer, seal)
 }
 
+func (r *rig) Pace(int64)                  {}
 func (r *rig) CanCutPromptly() bool        { return r.prompt.Load() }
 func (r *rig) MakeRoom()                   {}
 func (r *rig) Starting(bool) (done func()) { r.loans.Add(1); return func() { r.loans.Add(-1) } }

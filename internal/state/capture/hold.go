@@ -21,7 +21,10 @@ const maxDirtyBytes = 32 << 20
 // Hold stops the mount taking data from the kernel until release is called. An
 // app that goes on writing is then made to wait, as it would be by a slow disk.
 // There can be one hold at a time, and it must end before a Cut.
-func (m *Mount) Hold() (release func()) { return m.fs.writeGate.shut() }
+func (m *Mount) Hold() (release func()) {
+	m.pacing.wasHeld.Store(true)
+	return m.fs.writeGate.shut()
+}
 
 // HeldFor returns how long the mount has been held in all, up to now.
 func (m *Mount) HeldFor() time.Duration { return m.fs.writeGate.shutFor() }
@@ -69,23 +72,23 @@ func (v *writeGate) shutFor() time.Duration {
 	return v.total
 }
 
-// limitDirtyPages applies maxDirtyBytes to the mount at dir. It sends the mount no request.
+// limitDirtyPages applies a limit to the mount at dir. It sends the mount no request.
 //
 // Before Linux 6.2 the limit is a whole percentage of the machine's, and at least one.
 // On a large machine that is more than maxDirtyBytes, which gives an error.
-func limitDirtyPages(dir string) error {
+func limitDirtyPages(dir string, bytes int) error {
 	settings, err := writebackSettings(dir)
 	if err != nil {
 		return err
 	}
 	if _, err := os.Stat(settings + "max_bytes"); err == nil {
-		return os.WriteFile(settings+"max_bytes", []byte(strconv.Itoa(maxDirtyBytes)), 0)
+		return os.WriteFile(settings+"max_bytes", []byte(strconv.Itoa(bytes)), 0)
 	}
 	machineBytes, err := machineDirtyBytes()
 	if err != nil {
 		return err
 	}
-	percent := min(100*maxDirtyBytes/machineBytes, 100)
+	percent := min(100*bytes/machineBytes, 100)
 	if err := os.WriteFile(settings+"max_ratio", []byte(strconv.Itoa(max(percent, 1))), 0); err != nil {
 		return err
 	}

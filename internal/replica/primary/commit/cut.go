@@ -44,6 +44,8 @@ type cut struct {
 	version      id.Version
 	empty        bool // it found no change, and so puts no version in the log
 	writtenBytes int64
+	// growth is what it adds to the state, and growthBefore what had committed when it was sealed.
+	growth, growthBefore int64
 }
 
 // phase is where the pipeline is in the cycle of a cut. Writes are admitted only while it is open.
@@ -332,6 +334,8 @@ type Sealing struct {
 	Version      id.Version
 	Empty        bool
 	WrittenBytes int64
+	// GrownBytes is how much of that was added to the state.
+	GrownBytes int64
 	// Ships says that there is something to propose, after which [Pipeline.Shipped] must be called.
 	Ships bool
 }
@@ -348,6 +352,7 @@ func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
 	c.sealed, c.sealedAt, c.version, c.empty, c.writtenBytes = true, now, s.Version, s.Empty, s.WrittenBytes
 	p.phase, p.sealing, p.lastSealed, p.stalledAt = stalled, nil, c, now
 	p.pending, p.writtenBytes = append(p.pending, c), p.writtenBytes+c.writtenBytes
+	p.paceSeal(c, s.GrownBytes)
 	p.noteSealInStart(s.Empty)
 	if s.Ships {
 		p.unshipped++

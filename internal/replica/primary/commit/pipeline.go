@@ -158,6 +158,7 @@ type Pipeline struct {
 	gateState
 	cutter
 	window
+	pacer
 }
 
 // New returns an idle pipeline.

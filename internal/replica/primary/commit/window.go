@@ -76,9 +76,10 @@ func (p *Pipeline) progress(now time.Duration) {
 		if !c.empty {
 			p.commitTime += (now - c.sealedAt - p.commitTime) / 8
 		}
+		p.paceCommit(now, c)
 		p.releaseInTurn(c)
 	}
-	if p.phase == stalled && p.withinBounds(now) {
+	if p.phase == stalled && p.withinBounds(now) && !p.isAheadOfPace() {
 		p.phase, p.stalledFor = p.lastSealed.interrupted, p.stalledFor+now-p.stalledAt
 		if !p.lastSealed.prompt {
 			p.phase, p.openedAt = open, now
