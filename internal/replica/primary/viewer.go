@@ -13,8 +13,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
-
-	trials "github.com/driftwell/driftwell/internal/trial"
 )
 
 // healthRetry is the rest after an app has not become healthy again in all the time that a start may take.
@@ -47,7 +45,6 @@ type viewer struct {
 	// watchesLocks says that the mount reports them.
 	watchesLocks bool
 	wantCut      func(within time.Duration)
-	commits      *committer
 	isDraining   func() bool
 	report       func(kind, message string)
 
@@ -65,7 +62,7 @@ func newViewer(life *lifetime, cfg *Config, runs *supervisor, commits *committer
 	}
 	return &viewer{
 		lifetime: life, cfg: rules, mount: cfg.Mount, app: runs, watchesLocks: cfg.Spec.WatchesLocks(),
-		commits: commits, wantCut: commits.wantCut, isDraining: drains.isDraining, report: cfg.Report, judge: visibility.New(rules),
+		wantCut: commits.wantCut, isDraining: drains.isDraining, report: cfg.Report, judge: visibility.New(rules),
 	}
 }
 
@@ -278,20 +275,12 @@ func (w *cutWatch) lookAtApp() {
 }
 
 func (w *cutWatch) askHealth() visibility.Health {
-	if trials.On("ungated") {
-		w.commits.update(w.commits.pipeline.OpenEarly)
-		w.commits.progress.Broadcast()
-	}
 	health := visibility.Health{Began: w.now()}
 	health.Healthy = w.run.Healthy(visibility.HealthPatience)
 	health.Ended = w.now()
-	trials.Note("H", health.Ended-health.Began)
 	if health.Healthy {
 		changes, err := w.mount.ChangesSoFar()
 		health.Unchanged = err == nil && changes == w.seen.Changes
-		if !health.Unchanged {
-			trials.Note("spoilt", 0)
-		}
 	}
 	return health
 }

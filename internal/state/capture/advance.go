@@ -19,8 +19,6 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
-
-	trials "github.com/driftwell/driftwell/internal/trial"
 )
 
 // maxStoreBytes is how much one Advance copies into the page cache, which saves
@@ -75,7 +73,6 @@ func (m *Mount) holdLocks(held []locks.Lock) error {
 func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
-	defer func(began time.Time) { trials.Note("adv", time.Since(began)) }(time.Now())
 	m.fs.advancing.Store(true)
 	defer m.fs.advancing.Store(false)
 	m.server.AwaitQuickOpens() // one that met the gate would hold up the requests that the move needs

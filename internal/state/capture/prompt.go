@@ -9,8 +9,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
-
-	trials "github.com/driftwell/driftwell/internal/trial"
 )
 
 // On a mount with a write log, passes spare two kinds of file: those that are logged, and small disposable ones that
@@ -78,9 +76,6 @@ type prompting struct {
 
 // noteCut takes the files of a cut that is being sealed.
 func (p *prompting) noteCut(files *sparing, prompt bool) {
-	if files.unlogged > 0 {
-		trials.Note(fmt.Sprint("unlogged", files.logged, files.copying.hasFailed(), "_")[:8]+fmt.Sprint(files.logged), 0)
-	}
 	switch {
 	case prompt && files.unlogged > 0:
 		p.pause = min(max(2*p.pause, minPromptPause), maxPromptPause)

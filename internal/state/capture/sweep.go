@@ -7,8 +7,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
-
-	trials "github.com/driftwell/driftwell/internal/trial"
 )
 
 // No pass flushes a logged file, so the kernel would let thousands of its pages become dirty, and then queue them all
@@ -38,7 +36,7 @@ type sweep struct {
 func (m *Mount) sweepOn(prompt bool) {
 	s, l := &m.sweep, &m.fs.log
 	defer l.beginRest()
-	urgent, steps, gap := l.countDirty() >= urgentBlocks && !trials.On("old"), sweepSteps, sweepAge/4
+	urgent, steps, gap := l.countDirty() >= urgentBlocks, sweepSteps, sweepAge/4
 	if urgent {
 		steps, gap = urgentSweepSteps, sweepAge/40
 	} else if prompt {

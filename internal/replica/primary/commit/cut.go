@@ -7,8 +7,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
-
-	trials "github.com/driftwell/driftwell/internal/trial"
 )
 
 const (
@@ -249,7 +247,6 @@ func (p *Pipeline) beganWrite(now time.Duration, a *Attempt) {
 	a.admittedAt, p.writing = now, append(p.writing, a)
 	if len(p.writing) == 1 {
 		p.idleUntil, p.sampled = now, false
-		trials.Note("idle", now-p.finishedAt)
 	}
 	p.flushDue = !p.flushed && p.dueAt > now
 }
@@ -304,7 +301,6 @@ func (p *Pipeline) beginSeal(now time.Duration, prompt bool) Task {
 			task.Records = append(task.Records, a.asRunning())
 		}
 	}
-	trials.Note("list", time.Duration(len(p.writing))*time.Millisecond)
 	if prompt {
 		c.prompt, c.interrupted, task.Prompt, task.Quiet = true, was, true, false
 		return task
@@ -348,13 +344,6 @@ type Sealing struct {
 // must hold back the app's other writes too, for as long as it is.
 func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
 	c := p.sealing
-	p.opensEarly = false
-	if c.prompt {
-		trials.Note("P", now-p.sealAt)
-	} else {
-		trials.Note("Q", now-p.sealAt)
-		trials.Note("set", p.sealAt-p.shutAt)
-	}
 	if c.prompt {
 		p.promptTime += (min(now-p.sealAt, 2*p.promptTime+responseInterval) - p.promptTime) / 8
 	} else {

@@ -9,7 +9,6 @@ import (
 
 // gateState is the part of a [Pipeline] that holds writes back for other reasons than a cut.
 type gateState struct {
-	opensEarly bool
 	// responseRoom is how many more responses the ledger is sure to have room for.
 	responseRoom int64
 	// longRoom is [Config.LongRoom].
@@ -33,14 +32,11 @@ func (p *Pipeline) SetResponseRoom(now time.Duration, responses int64) {
 	}
 }
 
-// OpenEarly lets writes in while `health` is asked about a sealed cut.
-func (p *Pipeline) OpenEarly(now time.Duration) { p.opensEarly = true; p.Tick(now) }
-
 // gate returns the conditions on which admission may let a write begin.
 func (p *Pipeline) gate() admit.Gate {
 	awaitsAlone := p.alone != nil && !p.hasCommitted(p.alone.recordedIn)
 	return admit.Gate{
-		Shut:     p.phase != open && !p.opensEarly || p.drains > 0 || awaitsAlone,
+		Shut:     p.phase != open || p.drains > 0 || awaitsAlone,
 		Draining: p.drains > 0, Stalled: p.phase == stalled, PausedUntil: p.pausedUntil,
 		Uncommitted: p.lastWrite != nil && !p.hasCommitted(p.lastWrite),
 		Room:        max(p.responseRoom, 1) - int64(p.unwritten),

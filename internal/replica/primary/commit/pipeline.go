@@ -221,7 +221,7 @@ func (p *Pipeline) Cancel(now time.Duration, a *Attempt) bool {
 // Send reports whether an admitted write may go to the app now. If not, a cut that does not list it
 // is being sealed, and could catch its effects (I3). The caller asks again after [Pipeline.Sealed].
 func (p *Pipeline) Send(a *Attempt) (now bool) {
-	if p.phase == sealing && !p.opensEarly {
+	if p.phase == sealing {
 		return false
 	}
 	a.Unsent = false

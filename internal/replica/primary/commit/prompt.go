@@ -3,8 +3,6 @@ package commit
 import (
 	"slices"
 	"time"
-
-	trials "github.com/driftwell/driftwell/internal/trial"
 )
 
 // A mount with a write log can be cut while the app is writing. Such a prompt cut lists the running writes and does
@@ -57,11 +55,10 @@ func (p *Pipeline) promptAt() time.Duration {
 	switch {
 	case !p.allowsPrompt, p.next.blocksApp:
 	case p.hasBurst && len(p.writing) > 0:
-		at = p.sealAt + trials.Millis("burst", burstInterval)
-	case trials.On("idle") && len(p.writing) > 0:
+		at = p.sealAt + burstInterval
 	case len(p.next.held) == 0, !p.respondsPromptly(), p.unshipped > 1:
-	case p.phase == open, !p.hasLiveReaders, trials.On("free"): // Once the gate is shut, the usual cut is either near or too far.
-		at = p.sealAt + max(trials.Millis("gap", responseInterval), 3*p.promptTime, p.slack())
+	case p.phase == open, !p.hasLiveReaders: // Once the gate is shut, the usual cut is either near or too far.
+		at = p.sealAt + max(responseInterval, 3*p.promptTime, p.slack())
 	}
 	mayList := p.drains == 0 && p.listsFrom <= at
 	canSeal := (p.phase == open || p.phase == settling) && p.unshipped <= Shippers
@@ -73,7 +70,7 @@ func (p *Pipeline) promptAt() time.Duration {
 
 // respondsPromptly reports whether a waiting response is worth a prompt cut.
 func (p *Pipeline) respondsPromptly() bool {
-	if trials.On("off") || p.isStarting || p.isBusy() || p.listsFrom > p.openedAt {
+	if p.isStarting || p.isBusy() || p.listsFrom > p.openedAt {
 		return false
 	}
 	if !p.hasLiveReaders {
@@ -93,14 +90,14 @@ func (p *Pipeline) openTime() time.Duration {
 	least := minOpenTime
 	switch {
 	case p.isBusy():
-		least = trials.Millis("busy", min(busyOpenTime*time.Duration(1+p.backlogCuts), busyInterval))
+		least = min(busyOpenTime*time.Duration(1+p.backlogCuts), busyInterval)
 	case !p.respondsPromptly():
-	case p.hasLiveReaders && len(p.writing) == 0 && trials.On("seize"):
+	case p.hasLiveReaders && len(p.writing) == 0:
 		least = idleOpenTime
 	case p.hasLiveReaders:
-		least = trials.Millis("open", liveOpenTime)
+		least = liveOpenTime
 	default:
-		least = trials.Millis("open", promptOpenTime)
+		least = promptOpenTime
 	}
 	return max(least, min(p.sealTime*3/2, maxSettle/2), p.slack())
 }
@@ -118,7 +115,7 @@ func (p *Pipeline) releaseInTurn(c *cut) {
 	if len(c.held) > 0 || !c.prompt {
 		p.withheld = append(p.withheld, c)
 	}
-	if c.prompt && !trials.On("free") && (trials.On("off") || p.hasLiveReaders && !p.isUsualCutClose(c)) {
+	if c.prompt && p.hasLiveReaders && !p.isUsualCutClose(c) {
 		return
 	}
 	for _, due := range p.withheld {
@@ -131,5 +128,5 @@ func (p *Pipeline) releaseInTurn(c *cut) {
 // isUsualCutClose reports whether one was sealed within maxLead of a cut that has just committed.
 func (p *Pipeline) isUsualCutClose(committed *cut) bool {
 	i := slices.IndexFunc(p.pending, func(c *cut) bool { return !c.prompt })
-	return i >= 0 && p.pending[i].sealedAt-committed.sealedAt <= min(trials.Millis("lead", minLead)+3*p.sealTime/2, maxLead)
+	return i >= 0 && p.pending[i].sealedAt-committed.sealedAt <= min(minLead+3*p.sealTime/2, maxLead)
 }

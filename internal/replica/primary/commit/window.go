@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
-
-	trials "github.com/driftwell/driftwell/internal/trial"
 )
 
 // Past any of these bounds the encoder or the quorum is not keeping up, and the
@@ -76,7 +74,6 @@ func (p *Pipeline) progress(now time.Duration) {
 		p.pending[0], p.pending = nil, p.pending[1:]
 		p.writtenBytes -= c.writtenBytes
 		if !c.empty {
-			trials.Note("com", now-c.sealedAt)
 			p.commitTime += (now - c.sealedAt - p.commitTime) / 8
 		}
 		p.paceCommit(now, c)
