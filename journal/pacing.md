@@ -16,7 +16,10 @@ Each row is one run of that job, on four crowded cores, with a read every 50 ms.
 | Before | 5.8 | 4.7, 4.5, 1.7 | | 17.7 |
 | An allowance of 100 ms and one round trip | 1.1 | 1.0, 1.0, 0.9 | 0.55 | 20.6 |
 | That, and the cut after a stall freezes the app at once | 1.8 | 0.6, 0.6, 0.6 | 0.39 | 21.6 |
-FINAL
+| **That, with two round trips and half for each cut (kept)** | **1.1** | 0.6, 0.6, 0.6 | 0.40 | 22.5 |
+
+**The target of 0.5 s is narrowly missed,** and the file takes a quarter longer. No cut can be smaller than the kernel's 1 MiB and the job's own call of 1 MiB, which is about all the allowance here.
+So the link idles between two cuts. With 400 MiB and links of 10 Gbit/s, where the cores are the limit, the slowest read took 0.7 s against 1.1, and the file 6.8 s against 5.9.
 
 **A wrong guess.** With one round trip and one cut in flight, the allowance settles at 100 ms of the link, however long the round trip is. The model in `pace_test.go`
 then filled 40% of a link of 150 ms. So the allowance has two round trips, and each cut half of it.
@@ -28,4 +31,4 @@ then filled 40% of a link of 150 ms. So the allowance has two round trips, and e
 - **Starts and stops,** whose time is limited, and **a state near its quota,** where [a flood must stay visible](quota-floods.md).
 - Before Linux 6.2 the kernel's limit cannot go below 1% of the machine's.
 
-**Not measured:** a fast link, on which the allowance should pass the old bounds within a few cuts, and a database that grows by 4 MiB at a time.
+**Not measured:** a quiet machine, and a database that grows by 4 MiB at a time.

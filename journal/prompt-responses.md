@@ -61,6 +61,9 @@ if those differ from the view's. That also spares a usual cut one of its two tri
 opened or closed, and a flushed file rules prompt cuts out. A torn copy is now tried again, and a file that was given up is copied again after 16 cuts. On the quiet machine, with the fault,
 writes waited 10.6 / 28 ms and a cut took 1.5. The fix was timed only on crowded cores, at 500 writes a second: a usual cut took 0.8 ms, and prompt ones took the median from 14.8 to 13.6.
 
+**A rollback journal** gets few prompt cuts, as before: 9 a second among 83, in one run on crowded cores, which sent 1/106 against 1/109. Its waits there were noise.
+bbolt maps its file and gets none. Neither it nor PostgreSQL was timed, nor an archive or 8 GiB.
+
 ## Where a write's 5.3 ms go
 
 | | ms |
@@ -80,7 +83,7 @@ The app runs one transaction at a time, so the rate is set by how long that take
 
 | For each write | µs | How it is known |
 |---|---|---|
-| The app is idle for a quiet cut, 22 times a second | 55 to 70 | Timed on the quiet machine, in a run in which prompt cuts had mostly stopped and a cut took 7 to 9 ms |
+| The app is idle for a quiet cut, 22 times a second | 55 to 70 | Timed on the quiet machine, in a run in which prompt cuts had mostly stopped and a cut took 7 to 9 ms. The torn copy may be why |
 | The write log's program, twice in each of 34 calls | about 40 | A profile on crowded cores |
 | The truncation that ends each checkpoint | up to 20 | `perf trace` there. It makes two requests of the mount |
 
