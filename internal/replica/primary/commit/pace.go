@@ -4,7 +4,8 @@ import "time"
 
 // A response waits for all that was written before it. So an app that makes a large file faster than the link can carry
 // it would hold up every read for as long as the usual bounds allow, which is seconds. Its writing is therefore paced:
-// the state may grow only by what the quorum takes in a moment. Rewriting is not paced, since little of that need be sent.
+// the state may grow only by what the quorum takes in a moment. Rewriting is not paced, since little of that need be
+// sent. See journal/pacing.md.
 const (
 	// Pacing begins once a cut would add pacedBytes to the state, and ends paceMemory after the last that added much.
 	pacedBytes, paceMemory = 4 << 20, 5 * time.Second

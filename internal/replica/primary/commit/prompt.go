@@ -7,7 +7,7 @@ import (
 
 // A mount with a write log can be cut while the app is writing. Such a prompt cut lists the running writes and does
 // not wait for them. One is taken as soon as a response waits, and during a burst, like a database's checkpoint, so
-// that the burst is encoded as the app goes. A usual cut always follows, since no reader or backup can use a prompt one.
+// that the burst is encoded as the app goes. A usual cut always follows, as readers and backups can use no other.
 //
 // A client that has its response may read at once, and a live reader must then wait for that usual cut. So with live
 // readers, a prompt cut's responses leave only once the usual cut is known to be close behind. That is known by the

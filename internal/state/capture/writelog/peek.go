@@ -49,7 +49,8 @@ func (p *Programs) peek(structure uint64, offset int32) uint32 {
 	return attr.result
 }
 
-// HasTimes reports whether the kernel has these times for a file, in nanoseconds since 1970. It makes four system calls.
+// HasTimes reports whether the kernel has these times for a file, in nanoseconds since 1970.
+// It makes four system calls.
 func (l *Log) HasTimes(file Unmapped, mtime, ctime int64) bool {
 	p := l.programs
 	has := func(seconds, nanos int32, want int64) bool {
