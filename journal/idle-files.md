@@ -28,11 +28,25 @@ while some mount of the node has had 32 files to visit, so a plain database neve
 - A page is marked dirty only *after* the bytes are copied, and another thread can read them in between. The report that
   counts is the earlier one, for the file's times. The kernel skips that within one tick, which is why a file rests only after 30 ms.
 - A logged file has dirty pages that no pass flushes. It must leave the log before it can rest, and a database's main file
-  is idle between two checkpoints. So that takes 5 s, and happens only among many files.
+  is idle between two checkpoints. So that happens only among many logged files.
 - A pass lists locks after its instant, and relies on its flush to show that nothing changed meanwhile. So it looks at the flags again when it ends.
 
 **What is left of the proof's gap.** The kernel sets a file's mtime a few instructions before it passes the tracepoint. Another
 thread could see that mtime, and a cut lack it. No byte has changed by then, and the next cut has it.
+
+These are from a crowded machine, so they are rough. The first two rows are of three nodes on four cores, and the others
+are from `go test -run - -bench 'Cut$|ManyStores' ./internal/state/capture`.
+
+| | Before | Now |
+|---|---|---|
+| A read's median, with no files open and with 2,000 idle databases | 3 and 106 ms | 5 and 7 ms |
+| A write's | | 10 and 10 ms |
+| An empty cut, with 3, 500 and 10,000 files open | | 62, 67 and 43 µs |
+| Files in a pass, with writes spread over 5,000, without the write log | 5,000 | about 20 |
+| The same with it | 5,000 | 37 |
+
+**A first rule was wrong.** A logged file left the log after five idle seconds. With writes spread over many stores, 347 then
+stayed in each pass. Now the 32 that were written last stay, and the others go.
 
 **What it costs elsewhere.** Two system calls for each pass of a mount that watches, and a short program for each page that
 is dirtied anywhere on its machine. A file that wakes is opened again by the flusher, which is one round trip.
@@ -50,6 +64,8 @@ pass flushed it, but the kernel wrote it back, and then it was in the next versi
 |---|---|
 | Keep its pages in a local file beside the volume | Not built. Quota, reads, holes and a later link would each have needed a second path. |
 | **Leave it in the head's draft, and seal an empty file in its place** | Built. The setters keep a tally of what the file adds to the Sum and the counts, and a seal subtracts that. |
+
+A spill of 100 MiB now ships 704 bytes, and the slowest read beside it takes 0.1 s.
 
 The head reads the file, and is charged for it, as ever. A link only stops the withholding, and passes have flushed such a file
 all along, so the cut that has the name has the bytes. Nothing that nodes send or store has changed.
