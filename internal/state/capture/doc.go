@@ -44,7 +44,8 @@
 // Nor does it rest on [Mount.WriteBackEarly], which only sends pages on their way early.
 //
 // With [Options.WriteLog] the passes leave out the files whose writes the kernel logs. logged.go extends the proof
-// to them, and resting.go to the files that stay open and idle. strays.go extends it to the writes that leave their pages clean, and then fail.
+// to them, and resting.go to the files that stay open and idle.
+// strays.go extends it to the writes that leave their pages clean, and then fail.
 //
 // # Old answers
 //

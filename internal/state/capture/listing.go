@@ -1,8 +1,8 @@
 package capture
 
 // A primary's mount has the kernel open directories by itself and keep their listings, so an unchanged directory costs
-// no request. The kernel drops a listing when it changes the directory. A mount that moves beneath its app needs to hear
-// of each listing and handle, and so has neither. See journal/file-work.md.
+// no request. The kernel drops a listing when it changes the directory. A mount that moves beneath its app needs to
+// hear of each listing and handle, and so has neither. See journal/file-work.md.
 
 import (
 	"syscall"
@@ -121,7 +121,7 @@ func (fs *fileSystem) sortedFor(in *fuse.ReadIn, mayWait bool) (sorted, fuse.Sta
 }
 
 // fillsLastPage reports whether the kernel's copy of a listing would end just where a page does. It must not keep that.
-// A thread that seeks an offset which the copy lacks, since that name has gone, would be told that the listing has ended.
+// A thread that seeks an offset which the copy lacks, since that name has gone, would hear that the listing is over.
 func (fs *fileSystem) fillsLastPage(dir volume.Inode, s sorted) bool {
 	const headerBytes, alignment = 24, 8
 	used := int64(2 * (headerBytes + alignment))

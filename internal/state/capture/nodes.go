@@ -68,18 +68,21 @@ type nodeTable struct {
 	pinOrphaned signal                        // raised when a pinned file loses its last name
 	watch       atomic.Pointer[dirtied.Watch] // see resting.go
 
-	mu          sync.Mutex
-	nodes       map[volume.Inode]*node
-	handles     map[uint64]*handle
-	lastHandle  uint64
-	tracked     map[volume.Inode]bool   // the files for the flusher; true if they can have dirty pages
-	followed    map[volume.Inode]string // the names of what has led a reader to files that may now be known by other paths, even if the kernel has forgotten it
-	changed     bool                    // tracked has, since takeTracked
-	doubts      doubts
-	untimed     map[volume.Inode]uint32 // the files whose names have changed, each with the thread that has yet to send its times
-	closed      map[volume.Inode]bool   // those that have lost a writable handle since their times were compared
-	resting     map[volume.Inode]bool   // those that are open for writing, and that passes do not flush
-	mostTracked int                     // since tracked was last shrunk
+	mu         sync.Mutex
+	nodes      map[volume.Inode]*node
+	handles    map[uint64]*handle
+	lastHandle uint64
+	tracked    map[volume.Inode]bool // the files for the flusher; true if they can have dirty pages
+	// followed has the names of what has led a reader to files that may now be known by other paths,
+	// even if the kernel has forgotten it.
+	followed map[volume.Inode]string
+	changed  bool // tracked has, since takeTracked
+	doubts   doubts
+	// untimed has the files whose names have changed, each with the thread that has yet to send its times.
+	untimed     map[volume.Inode]uint32
+	closed      map[volume.Inode]bool // those that have lost a writable handle since their times were compared
+	resting     map[volume.Inode]bool // those that are open for writing, and that passes do not flush
+	mostTracked int                   // since tracked was last shrunk
 	// See strays.go for these.
 	writtenThrough map[volume.Inode]bool
 	suspect        map[volume.Inode]byteRange

@@ -3,7 +3,7 @@ package volume
 import "syscall"
 
 // A file with no name dies with the primary, so no other copy needs its bytes. The head therefore withholds such a
-// file: versions have it as an empty one, and a write to it is no change. If it gets a name, the next version has it all.
+// file: versions have it as an empty one, and a write to it is no change. Once it is linked, the next has it all.
 //
 // A file that has blocks in a version already is not withheld. Their slots would be freed beneath the head.
 
