@@ -23,7 +23,7 @@ So the promise must rest on who shares the connection.
 | And the same headers | Two users whose secrets are in their URLs, if the balancer adds no address. |
 | And the same URL | Two anonymous users, if the response hands out a session. |
 | **The same connection, the same headers, and a login among them** | Only somebody who has the other's login. Chosen. |
-| A secret of Driftwell's own in each session token | Nobody, unless a cache repeats it. It would cover anonymous clients too, but changes the token's format. Not built. |
+| A secret of Driftwell's own in each session token | Whoever a token is passed on to, which clients may do. It would also change the token's format. Not built. |
 
 A login is an `Authorization` field, a cookie whose name has `sess` or ends in `sid`, or a browser's `__Host-Driftwell-Jar`, of 16 bytes or more. A few fields that one client varies, such as `Accept`, are not compared.
 The gateway gives a run of such reads a random name, as a flag that an older member ignores. The first read of a run gets none, so a client that sends only one holds no worker.
