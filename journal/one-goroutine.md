@@ -1,9 +1,26 @@
 # One thread carries a request
 
-**Problem.** A local read of 400 bytes cost the node 2.7 to 3.2 times what it costs HAProxy, at 3,000 a second. The aim was 1.5 times. **It is missed.**
+**Problem.** A local read of 400 bytes cost the node 2.5 times what it costs HAProxy, at 3,000 a second. The aim was 1.5 times. **It is missed, at 1.9.**
 
 The roofline is two receives, two sends and one wait. A small proxy in Go that does no more takes 0.7 to 0.9 times HAProxy's CPU. In `perf` of the node, Go's monitor thread had 10%, its scheduler 10%,
 and heads 9%. Its threads slept three times for each read, and HAProxy's once.
+
+## All together
+
+One tree with and without these changes, in turn on a quiet machine of 32 cores. The first rows put a node or HAProxy on six cores, before the trivial app that is described below. The last are
+`go test ./bench -run - -benchtime 1x -bench 'Peak$' -bare=false -state-mib 64 -length 8s`. In five of its six runs the generator's p99 lateness was 12 to 30 ms, so its waits are rough.
+
+| | Without | With |
+|---|---|---|
+| A local read at 3,000/s, µs | 265, 250, 250 | 188, 189, 177 |
+| over HAProxy | 2.48, 2.45, 2.54 | **1.87, 1.88, 1.92** |
+| flat out, in one turn each | 5.1, 5.8, 4.8 | 4.8, 4.5, 5.0 |
+| A forwarded read, over two hops of HAProxy | 1.54, 1.52, 1.58 | 1.32, 1.41, 1.37 |
+| At the peak: the primary's node, µs a request | 563, 570, 538 | 516, 511, 476 |
+| Driftwell over the app | 1.48, 1.50, 1.52 | 1.44, 1.43, 1.40 |
+| A read's median wait, ms | 1.5, 1.5, 1.4 | 1.4, 1.4, 1.3 |
+
+What was saved is mostly wake-ups, so a node that is never idle gains little.
 
 ## Each change by itself
 
