@@ -61,7 +61,8 @@ func hasLogin(r *http.Request) bool {
 			continue
 		}
 		name = strings.ToLower(name)
-		if name == strings.ToLower(hostPrefix+nameCookie) || strings.Contains(name, "sess") || strings.HasSuffix(name, "sid") {
+		isJar := name == strings.ToLower(hostPrefix+nameCookie)
+		if isJar || strings.Contains(name, "sess") || strings.HasSuffix(name, "sid") {
 			return true
 		}
 	}

@@ -11,13 +11,17 @@ func TestOnlyReadsWithOneLoginOnOneConnectionHaveOneSender(t *testing.T) {
 	get := func(path string, header ...string) *http.Request { return request("GET", path, "", header...) }
 	login := func(header ...string) *http.Request { return get("/1", append(header, "Authorization", alice)...) }
 	token := "Driftwell-Session.2.0=" + newWorld(t).token(2, 0)
+	withCookie := func(path, cookie string) *http.Request { return get(path, "Cookie", cookie) }
+	from := func(address string) *http.Request { return login("X-Forwarded-For", address) }
 	for name, tc := range map[string]struct {
 		first, second *http.Request
 		elsewhere     bool
 		isSame        bool
 	}{
-		"one login":          {first: login(), second: get("/2", "Authorization", alice, "Accept", "*/*"), isSame: true},
-		"one cookie":         {first: get("/1", "Cookie", "sid="+alice), second: get("/2", "Cookie", token+"; sid="+alice), isSame: true},
+		"one login": {first: login(), second: get("/2", "Authorization", alice, "Accept", "*/*"), isSame: true},
+		"one cookie": {
+			first: withCookie("/1", "sid="+alice), second: withCookie("/2", token+"; sid="+alice), isSame: true,
+		},
 		"another connection": {first: login(), second: login(), elsewhere: true},
 		"another login":      {first: login(), second: get("/1", "Authorization", bob)},
 		"no login":           {first: get("/1"), second: get("/1")},
@@ -26,10 +30,12 @@ func TestOnlyReadsWithOneLoginOnOneConnectionHaveOneSender(t *testing.T) {
 		"only a token":       {first: get("/1", "Cookie", token), second: get("/2", "Cookie", token)},
 		"another cookie":     {first: login("Cookie", "u=1"), second: login("Cookie", "u=2")},
 		"an unknown field":   {first: login("X-Who", "1"), second: login("X-Who", "2")},
-		"another address":    {first: login("X-Forwarded-For", "192.0.2.7"), second: login("X-Forwarded-For", "192.0.2.8")},
-		"a login in the URL": {first: get("/?token=1", "Authorization", alice), second: get("/?token=2", "Authorization", alice)},
-		"a write":            {first: login(), second: request("POST", "/1", "", "Authorization", alice)},
-		"a body":             {first: login(), second: request("GET", "/1", "x", "Authorization", alice)},
+		"another address":    {first: from("192.0.2.7"), second: from("192.0.2.8")},
+		"a login in the URL": {
+			first: get("/?token=1", "Authorization", alice), second: get("/?token=2", "Authorization", alice),
+		},
+		"a write": {first: login(), second: request("POST", "/1", "", "Authorization", alice)},
+		"a body":  {first: login(), second: request("GET", "/1", "x", "Authorization", alice)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

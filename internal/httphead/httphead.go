@@ -90,7 +90,8 @@ func Request(text []byte) *http.Request {
 	method, rest, _ := strings.Cut(h.firstLine, " ")
 	target, version, _ := strings.Cut(rest, " ")
 	hosts := h.header["Host"]
-	isAddressed := strings.HasPrefix(target, "/") && len(hosts) == 1 && hosts[0] != "" && httpguts.ValidHostHeader(hosts[0])
+	hasHost := len(hosts) == 1 && hosts[0] != "" && httpguts.ValidHostHeader(hosts[0])
+	isAddressed := hasHost && strings.HasPrefix(target, "/")
 	if !isAddressed || version != protocol || !httpguts.ValidHeaderFieldName(method) || method == http.MethodConnect {
 		return nil
 	}

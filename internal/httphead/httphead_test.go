@@ -55,7 +55,8 @@ func addSeeds(f *testing.F, starts ...string) {
 }
 
 func FuzzARequestIsReadAsNetHTTPReadsIt(f *testing.F) {
-	addSeeds(f, requestStart, "GET http://b/ HTTP/1.1\r\nHost: a\r\n", "GET / HTTP/1.0\r\nHost: a\r\n", "GET  / HTTP/1.1\r\n")
+	addSeeds(f, requestStart, "GET http://b/ HTTP/1.1\r\nHost: a\r\n", "GET / HTTP/1.0\r\nHost: a\r\n",
+		"GET  / HTTP/1.1\r\n")
 	describe := func(r *http.Request) string {
 		body, err := io.ReadAll(r.Body)
 		return fmt.Sprintf("%q %q %#v %q %q %q %d %v %q %q %v %v", r.Method, r.RequestURI, r.URL, r.Proto, r.Host, r.Header,
@@ -84,7 +85,8 @@ func FuzzARequestIsReadAsNetHTTPReadsIt(f *testing.F) {
 func FuzzAResponseIsReadAsNetHTTPReadsIt(f *testing.F) {
 	addSeeds(f, responseStart, "HTTP/1.1 204\r\n", "HTTP/1.1  200 OK\r\n", "HTTP/1.1 999\r\n", "HTTP/1.0 200 OK\r\n")
 	describe := func(r *http.Response) string {
-		return fmt.Sprintf("%q %d %q %d %v %q", r.Status, r.StatusCode, r.Header, r.ContentLength, r.Close, r.TransferEncoding)
+		return fmt.Sprintf("%q %d %q %d %v %q",
+			r.Status, r.StatusCode, r.Header, r.ContentLength, r.Close, r.TransferEncoding)
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var ours *http.Response

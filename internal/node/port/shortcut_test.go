@@ -179,7 +179,8 @@ func TestUnderTLSTooOnlyPlainRequestsSkipTheServer(t *testing.T) {
 	server.Start()
 	defer server.Close()
 	for want, body := range map[string]io.Reader{
-		"HTTP/1.1 true true": nil, "HTTP/1.1 false true": io.MultiReader(strings.NewReader("chunked")), "HTTP/2.0 false true": nil,
+		"HTTP/1.1 true true": nil, "HTTP/1.1 false true": io.MultiReader(strings.NewReader("chunked")),
+		"HTTP/2.0 false true": nil,
 	} {
 		transport := model.Client().Transport.(*http.Transport).Clone()
 		transport.ForceAttemptHTTP2, transport.TLSNextProto = strings.HasPrefix(want, "HTTP/2"), nil

@@ -1,7 +1,7 @@
 package app
 
 // Without keep_alive, a connection is kept only for the reads that a gateway has named as one client's. Whatever the
-// app leaves on it can then reach no other client. Three things spare that client, and the others, the rest of the harm:
+// app leaves on it can then reach no other client. Three things prevent the rest of the harm:
 //
 //   - A server that has once sent a stray byte, or failed a kept connection, has none kept for the rest of its run.
 //   - A response on a kept connection counts only if no shared cache would store it. Otherwise the read is sent again.

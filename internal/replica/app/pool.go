@@ -52,7 +52,7 @@ func (c *client) get(sender string, timeout time.Duration) (*conn, error) {
 	return cn, nil
 }
 
-// Without keep_alive most requests have a connection of their own, whose buffers would be half of all that they allocate.
+// Without keep_alive most requests have a connection of their own, whose buffers would be much of their garbage.
 var (
 	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 	writers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}

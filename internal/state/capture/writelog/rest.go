@@ -30,9 +30,9 @@ func readRestLayout(types *bpf.Types) restLayout {
 	return l
 }
 
-// RestOf returns a function that reports whether fsync would find nothing to wait for in a file on a FUSE mount: no call
-// has it locked, and no page is dirty or on its way to the server. Unlike fsync it cannot block, and so needs no help
-// from Go's scheduler. It errs towards no, and is valid for as long as the descriptor is open.
+// RestOf returns a function that reports whether fsync would find nothing to wait for in a file on a FUSE mount:
+// no call has it locked, and no page is dirty or on its way to the server. Unlike fsync it cannot block, and so needs
+// no help from Go's scheduler. It errs towards no, and is valid for as long as the descriptor is open.
 func (p *Programs) RestOf(fd int) (isAtRest func() bool) {
 	l, r := p.layout, p.layout.rest
 	table := p.peekAddress(p.peekAddress(thisTask, r.taskFiles), r.filesTable)
@@ -41,7 +41,7 @@ func (p *Programs) RestOf(fd int) (isAtRest func() bool) {
 
 	// The table may have moved meanwhile.
 	var known unix.Statx_t
-	err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &known) // asks the server nothing
+	err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &known)
 	device := p.peek(p.peekAddress(inode, l.inodeSuper), l.superDevice)
 	isThatFile := p.peekAddress(inode, l.inodeNumber) == known.Ino && known.Dev_major == 0 && device == known.Dev_minor
 	if err != nil || r == (restLayout{}) || !isThatFile {
