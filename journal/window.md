@@ -44,6 +44,23 @@ The first three of the window's runs were of earlier drafts. The last two rows w
   `threads.Fit` had skipped machines of one core.
 - **Turning the window on during the outage** halves the first burst. It is done only for a service that answers within 150 ms, since a window costs a distant gateway's backlog further round trips.
 
+## On a crowded machine
+
+These ran on four cores in all, clients included, with a load average of 140 to 280 on the machine's 32. The capacity that was measured varied by a factor of two between runs, so **they settle little.** Each is one cluster.
+
+| | Before | With the window |
+|---|---|---|
+| `linearizable`, two cores: normal after each failover, s | –, with 705 requests unanswered; 3 | 10; 3 |
+| The same at a fixed 2,700 requests/s, which two nodes often could not serve | | 2, 11, 12, and three times – (twice with some 3,000 unanswered) |
+| `session`, one core: three failovers' median wait, ms | 84; 169; 3,104, at 1,080 requests/s | 207; 156; 197, at 1,660 requests/s |
+| Normal within 11 s | none | none |
+| A third withheld at half the capacity | Nothing refused, and normal at once | The same |
+| `session`, one core: useful work at 1.5, 2 and 4 times | 94, 92, 43% of 1,594 | 113, **76, 62%** of 2,771 |
+| p99 of attempts that were not refused, s | 0.7, 0.6, 2.4 | **1.8, 2.4, 2.6** |
+| The slow app, on a calmer machine: useful work; a failover | | **89, 84, 85%;** 2 s |
+
+The phases lasted 6 s, and the window's p99 is from the 2 to 4 s that it took to begin refusing. Half of its periods had been passed over as warming, which has since been mended, and not measured again.
+
 ## The model
 
 `go test ./internal/gateway/window -v -seeds 4` runs three gateways, a lane and clients that retry, against five kinds of service. An abandoned attempt costs the primary's own gateway a quarter of a request, and a refusal 1/50.

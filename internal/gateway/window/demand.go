@@ -14,7 +14,7 @@ const (
 	mostWork, longestBacklog = MaxWait / 2, 3 * MaxWait
 	// A backlog that takes less than leastDrain of the service's work is not shrinking.
 	leastDrain = 0.05
-	// A service whose rate grows by warming in a period has yet to show what it can do.
+	// A service whose rate passes its best by warming has yet to show what it can do.
 	warming = 1.15
 	// Work is being wasted once one request is abandoned for every answersPerAbandoned, and not just a few are.
 	answersPerAbandoned, leastAbandoned = 20, 3
@@ -80,6 +80,7 @@ func (d *demand) judge(now time.Duration, waiting int, presentRate float64) (t t
 		return steady
 	}
 	rate, offered := float64(d.answers)/elapsed.Seconds(), float64(d.arrivals)/elapsed.Seconds()
+	isWarming := rate >= warming*max(d.lastRate, d.best)
 	d.usual += (rate - d.usual) / usualPeriods
 	d.best = max(d.usual, bestDecay*d.best)
 	// A request whose client has left will be back.
@@ -88,7 +89,7 @@ func (d *demand) judge(now time.Duration, waiting int, presentRate float64) (t t
 	switch {
 	case !isBehind:
 		d.excess /= 2
-	case isDeserted || d.answers > 0 && rate < warming*d.lastRate:
+	case isDeserted || d.answers > 0 && !isWarming:
 		t = fallingBehind
 		d.weigh(now, offered, rate, float64(waiting)/max(presentRate, d.best/2, 1))
 	}
