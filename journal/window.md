@@ -46,7 +46,7 @@ The first three of the window's runs were of earlier drafts. The last two rows w
 
 ## On a crowded machine
 
-These ran on four cores in all, clients included, with a load average of 140 to 280 on the machine's 32. The capacity that was measured varied by a factor of two between runs, so **they settle little.** Each is one cluster.
+These ran on four cores in all, clients included, with a load average of 140 to 280 on the machine's 32. The capacity that was measured varied by a factor of two between runs, and the clients were up to a second late at four times that, so **they settle little.** Each is one cluster.
 
 | | Before | With the window |
 |---|---|---|
