@@ -22,7 +22,8 @@ var (
 	overloadFailovers = flag.Int("overload-failovers", 1, "how many failovers BenchmarkOverload then makes")
 	overloadWithheld  = flag.Int("overload-withheld", 1,
 		"how many times BenchmarkOverload then has a host withhold a third of the primary's processors")
-	overloadCapacity = flag.Float64("overload-capacity", 0, "requests/s that BenchmarkOverload takes for the capacity, so that two builds get the same load (default: it measures)")
+	overloadCapacity = flag.Float64("overload-capacity", 0,
+		"requests/s that BenchmarkOverload takes for the capacity, so that builds get one load (default: it measures)")
 )
 
 const (

@@ -87,6 +87,7 @@ The phases lasted 6 s, and the window's p99 is from the 2 to 4 s that it took to
 - **Jumping a lane's limit down to throughput × idle time** mended no seed that the gentler rule does not, and broke one.
 - **Sizing the window by the present rate alone.** Retries of the requests that it kept out caused the delay, and it closed to ten requests with the app a quarter busy. It now assumes 70% of the best recent rate at least.
 - **Wrong guess: that the lanes need not know of the window.** They had relied on a long queue, both to raise their limit on a slow host and to leave its floor. An app whose dependency became slower stayed at 32 for good, in one seed of four.
+- **Keeping the window on while any answers came.** After an overload, 400 long polls entered a few each second, and reads were refused for 40 s. It is now lifted 5 s after the last sign of a queue.
 - **Refusing a backlog because that is cheaper than its abandonment** was not built. By the old figures a refusal costs a third as much, but browsers do not retry.
 
 ## What it costs

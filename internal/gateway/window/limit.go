@@ -92,6 +92,8 @@ type limit struct {
 	hadAnswers           bool
 	answeredAt, promptAt time.Duration
 	isCrowding           bool
+	// queuedAt is when a round last showed any queue. Without one, a window that is full holds only long polls.
+	queuedAt time.Duration
 	// ceiling, unless it is zero, is about what members have shown that they take without refusing.
 	ceiling   float64
 	refusedAt time.Duration
@@ -126,7 +128,7 @@ func (l *limit) note(now time.Duration, o Outcome, inFlight int, isCalm bool) bo
 	if r.busy < roundTime || r.samples < leastSamples && now-r.began < longestRound {
 		return false
 	}
-	l.endRound(isCalm)
+	l.endRound(now, isCalm)
 	l.round = round{began: now, sampledAt: now}
 	return l.lateRounds >= 2
 }
@@ -161,7 +163,7 @@ func (l *limit) noteRefusal(now time.Duration, inFlight int) {
 	l.refusedAt = now
 }
 
-func (l *limit) endRound(isCalm bool) {
+func (l *limit) endRound(now time.Duration, isCalm bool) {
 	r := &l.round
 	delays := r.delays[:min(r.samples, mostSamples)]
 	slices.Sort(delays)
@@ -172,7 +174,9 @@ func (l *limit) endRound(isCalm bool) {
 	}
 	rate, weight := float64(r.answers)/r.busy.Seconds(), min(float64(r.busy)/float64(memory), 1)
 	hasRoom := delays[len(delays)*3/4] < l.backlogDelay()
-	if hasRoom && rate > l.rate { // The service may be able to do far more.
+	if !hasRoom {
+		l.queuedAt = now
+	} else if rate > l.rate { // The service may be able to do far more.
 		weight = 1
 	}
 	l.rate += weight * (rate - l.rate)

@@ -262,7 +262,7 @@ func (w *Window) advance(now time.Duration) {
 	if w.Waiting() > 0 {
 		w.neededAt = now
 	}
-	if w.isOn && (now-w.neededAt >= calmAfter || now-max(w.provenAt, w.limit.answeredAt) >= silentAfter) {
+	if w.isOn && (now-w.neededAt >= calmAfter || now-max(w.provenAt, w.limit.queuedAt) >= silentAfter) {
 		w.Lift()
 	}
 }

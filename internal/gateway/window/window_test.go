@@ -2,6 +2,7 @@ package window
 
 import (
 	"flag"
+	"fmt"
 	"testing"
 	"time"
 
@@ -188,6 +189,31 @@ func expectOthersServed(t *testing.T, m *model, from time.Duration) {
 	}
 	if refused > 0 || worst > 3*time.Second || len(m.refusedAfter) == 0 {
 		t.Errorf("%d of the %d refusals were others', whose worst wait was %v", refused, len(m.refusedAfter), worst)
+	}
+}
+
+func TestAWindowThatOnlyPollsKeepFullIsLifted(t *testing.T) {
+	w, refused := New(ReadDelay), new(Request)
+	w.Enter(0, refused, "first")
+	w.Leave(0, refused, Outcome{Fate: Refused})
+	for now := time.Duration(0); w.IsOn(); now += 10 * ms {
+		if now > silentAfter {
+			t.Fatal("the window is still on")
+		}
+		poll := &Request{Tell: func(bool) {}}
+		if client := fmt.Sprint(now); w.IsFull(now, client) {
+			w.Refuse(now, client)
+		} else {
+			w.Enter(now, poll, client)
+		}
+		if now%(500*ms) == 0 {
+			read := &Request{Tell: func(bool) {}}
+			if !w.Enter(now, read, "visitor") {
+				w.Pass(now, read)
+			}
+			w.Leave(now, read, Outcome{Fate: Answered, Took: ms})
+		}
+		w.Tick(now)
 	}
 }
 
