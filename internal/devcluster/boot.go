@@ -43,6 +43,9 @@ func (s *supervisor) boot(ctx context.Context) error {
 	if err := s.plan.Cgroup.Weigh(threadsPerNode * len(s.nodes)); err != nil {
 		return err
 	}
+	if err := putNetworkFirst(len(s.nodes)); err != nil {
+		s.logger.Warn("busy nodes may starve their network", "error", err)
+	}
 	if err := inParallel(s.nodes, func(m *machine) error { return m.perform(ctx, request{Verb: verbStart}) }); err != nil {
 		return err
 	}

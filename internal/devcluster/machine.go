@@ -244,6 +244,7 @@ func (m *machine) spawn(extra Extra) error {
 		return err
 	}
 	m.run.Store(r)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, r.process.Pid, usualNice()) // It fails only if the process has ended.
 	if err := m.cgroup.Add(r.process.Pid); err != nil {
 		return err
 	}
