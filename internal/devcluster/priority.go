@@ -32,6 +32,8 @@ func putNetworkFirst(nodes int) error {
 		return nil
 	}
 	usualNice()
+	// In the root control group, a kernel with this file shares the processors between sessions, and not threads.
+	_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(networkNice)), 0)
 	threads, err := os.ReadDir("/proc/self/task")
 	for _, thread := range threads { // Later ones inherit it.
 		number, _ := strconv.Atoi(thread.Name())
