@@ -107,6 +107,8 @@ type Config struct {
 	// Notices gets Driftwell's own lines about the container, and what a health check prints as it fails.
 	// Each write is of whole lines, and may come from any goroutine. Without it, Driftwell's lines go to Output.
 	Notices io.Writer
+	// GivesWay has its start preempted by all other work, until [Container.EndStart]. It is for one of a crowd.
+	GivesWay bool
 	// RealSync lets fsync and its kin reach the filesystem, for state that is not replicated.
 	// It is off in every node, since a write is made durable by its cut's commit. Turn it on only for a container on a plain
 	// directory, as the comparison with a bare app does. No gain was measured. journal/containers.md, "System calls", mentions the

@@ -403,7 +403,9 @@ func TestAStartGivesWayOnlyUntilItEnds(t *testing.T) {
 		isHeeded = !setSlice(0, startSlice, func(now time.Duration) bool { return !isStarting(now) })
 		return nil
 	}))
-	c, _ := startCounter(t)
+	config := probe("wait", "")
+	config.GivesWay = true
+	c := start(t, config)
 	countStarting := func(threads []int) (starting int) {
 		for _, thread := range threads {
 			if attr, err := unix.SchedGetAttr(thread, 0); err == nil && isStarting(time.Duration(attr.Runtime)) {

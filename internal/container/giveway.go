@@ -3,7 +3,7 @@ package container
 // A start uses tens of milliseconds of CPU, and a request a few slivers, each of which would wait for the end of the
 // start's time slice. Since Linux 6.12 a thread that wakes may preempt one whose slice is longer. So a start asks for a
 // long slice. Its share of the processors stays the same, so unlike a low priority this cannot starve it while it holds
-// one of the kernel's locks. Older kernels ignore the request.
+// one of the kernel's locks. On a busy machine it does take longer. Older kernels ignore the request.
 
 import (
 	"runtime"
@@ -39,6 +39,9 @@ func givingWay(work func() error) error {
 
 // EndStart gives the threads of an app that is ready their usual slice.
 func (c *Container) EndStart() {
+	if !c.config.GivesWay {
+		return
+	}
 	const passes = 8 // A thread may have made another since it was listed.
 	for again, pass := true, 0; again && pass < passes; pass++ {
 		threads, _ := c.cgroup.Threads() // It may be ending.

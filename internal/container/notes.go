@@ -11,7 +11,7 @@ import (
 	"github.com/cilium/ebpf"
 )
 
-// hangUpGroups returns the IDs by which the kernel's notes know a container and its sidecars, or none if it takes no notes.
+// hangUpGroups returns the IDs by which the notes know a container and its sidecars, or none if no notes are taken.
 func (c *Container) hangUpGroups() (ids []uint64) {
 	if c.hangUps == nil {
 		return nil

@@ -213,7 +213,12 @@ func (rt *Runtime) Create(config Config) (*Container, error) {
 	}
 	defer rt.starting.Done()
 	c.releaseImage = releaseImage
-	if err = givingWay(c.createAll); err == nil {
+	if config.GivesWay {
+		err = givingWay(c.createAll)
+	} else {
+		err = c.createAll()
+	}
+	if err == nil {
 		err = rt.tenants.confine(c)
 	}
 	if err != nil {

@@ -43,10 +43,13 @@ func (p *Pacer) Enter(ctx context.Context, busyness func() int64) (leave func())
 	return p.turns.await(ctx, w)
 }
 
-func (p *Pacer) hasWaiters() bool {
+// Waiting counts those who do.
+func (p *Pacer) Waiting() int {
 	_, waiting := p.turns.count()
-	return waiting > 0
+	return waiting
 }
+
+func (p *Pacer) hasWaiters() bool { return p.Waiting() > 0 }
 
 func (p *Pacer) pace() {
 	for again := true; again; again = p.hasWaiters() && !p.isPacing.Swap(true) {

@@ -57,6 +57,8 @@ type Launcher struct {
 	Primary bool
 	// Idle asks whoever starts it for the containers alone, in which only commands are to run.
 	Idle bool
+	// GivesWay is [container.Config.GivesWay].
+	GivesWay bool
 	// HoldSyncs makes its syncs wait for the holder that [container.Container.HoldSyncs] names.
 	HoldSyncs bool
 	// Reader gives it a network that looks like the primary's, and leads nowhere.

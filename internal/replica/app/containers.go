@@ -46,7 +46,7 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 	}
 	limits := l.Spec.Resources
 	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, (l.Primary || l.Reader) && l.Spec.Outbound
-	app.Trapped, app.HoldSyncs = l.Reader, l.HoldSyncs
+	app.Trapped, app.HoldSyncs, app.GivesWay = l.Reader, l.HoldSyncs, l.GivesWay
 	app.Internal.Hosts = l.Spec.InternalHosts()
 	if l.Primary || l.Reader {
 		app.Internal.Carry, app.FindGate = l.Carry, l.FindGate

@@ -86,7 +86,7 @@ func (l *Leader) judgedLaunch(
 		if err != nil {
 			return nil, err
 		}
-		launcher.Untried = false
+		launcher.Untried, launcher.GivesWay = false, false
 		l.lastApp.Store(&started)
 		l.endDoze() // If the last run has died as it dozed, this one is not frozen.
 		executed, headStart := time.Now(), time.Duration(0)

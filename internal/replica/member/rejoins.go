@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 )
 
@@ -80,6 +81,7 @@ func (m *Member) awaitRejoinTurn() error {
 		return nil
 	}
 	leave := m.node.rejoinTurns.enter(m.rejoinWait.ctx, m.ID.Name)
+	m.yieldToStarts(m.rejoinWait.ctx)
 	if m.rejoinWait.ctx.Err() != nil {
 		leave()
 		return m.ctx.Err()
@@ -87,6 +89,20 @@ func (m *Member) awaitRejoinTurn() error {
 	m.rejoinWait.end()
 	go func() { m.keepRejoinTurn(); leave() }()
 	return nil
+}
+
+// yieldToStarts leaves a busy machine to the apps that clients are waiting for, but not for long.
+func (m *Member) yieldToStarts(ctx context.Context) {
+	const poll = 100 * time.Millisecond
+	for began := time.Now(); !id.IsInstance(m.ID.Name) && time.Since(began) < rejoinPatience; {
+		if m.node.wantedStarts.Load() == 0 {
+			return
+		}
+		end := m.node.Idle()
+		if !notify.Sleep(ctx, poll) || end().Idle >= 1 {
+			return
+		}
+	}
 }
 
 // keepRejoinTurn has patience for as long as the directory is down. Every inquiry needs that, so all the members would

@@ -31,6 +31,8 @@ func (s *instanceStarts) enter(ctx context.Context, name string, busyness func()
 const (
 	// wakesShare is the part of a node's processors, one in so many, that wakes get however busy it is.
 	wakesShare = 4
+	// leastCrowd is how many must be waiting for a wake to give way to other work.
+	leastCrowd = 6
 	// A wake keeps its turn until its app is healthy, but for no more than wakePatience for each that is starting in
 	// such a place, up to longestWakeTurn. So slow apps pile up ever more slowly, and one that hangs stops nobody.
 	wakePatience, longestWakeTurn = time.Second, 4 * time.Second
@@ -61,13 +63,15 @@ func (w *wakeTurns) enter(ctx context.Context, busyness func() int64) (started f
 }
 
 // takeWakeTurn does not hold up a service that was in use already, as after a failover or in a move.
-func (m *Member) takeWakeTurn(ctx context.Context) (started func()) {
+func (m *Member) takeWakeTurn(ctx context.Context) (started func(), isCrowd bool) {
 	var isWake bool
 	m.step(func() { isWake = m.life.HasJustWoken() })
-	if !isWake {
-		return func() {}
+	m.node.wantedStarts.Add(1)
+	leave := func() {}
+	if isWake {
+		leave = m.node.wakes.enter(ctx, m.busyness.Load)
 	}
-	return m.node.wakes.enter(ctx, m.busyness.Load)
+	return func() { m.node.wantedStarts.Add(-1); leave() }, isWake && m.node.wakes.pacer.Waiting() >= leastCrowd
 }
 
 // measureIdle is the machine's own [fair.IdleMeter]. Without the kernel's counters, all processors count as idle.

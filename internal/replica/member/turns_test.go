@@ -57,3 +57,17 @@ func TestOnABusyNodeAServiceThatIsWantedRejoinsBeforeTheOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestOnABusyNodeARejoinWaitsAWhileForAppsThatAreStarting(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		m := &Member{ID: id.Service{Name: "shop"}, node: &Node{Config: Config{Idle: saturated}}}
+		for starts, want := range []time.Duration{0, rejoinPatience} {
+			m.node.wantedStarts.Store(int32(starts))
+			began := time.Now()
+			m.yieldToStarts(t.Context())
+			if waited := time.Since(began); waited != want {
+				t.Errorf("beside %d starts it waited %v, want %v", starts, waited, want)
+			}
+		}
+	})
+}
