@@ -2,7 +2,7 @@ name: mediawiki
 image: ../../build/mediawiki.tar # go run ./test/cmd/mkimage mediawiki
 port: 80
 state: /data
-env: {ADMIN_PASSWORD: change-me-please, SESSION_CACHE: CACHE_DB}
+env: {ADMIN_PASSWORD: change-me-please}
 consistency: session
 readers: auto
 reads:

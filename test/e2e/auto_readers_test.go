@@ -79,6 +79,17 @@ func TestAutomaticReadersMissNoLogoutAndNoWithdrawal(t *testing.T) {
 
 	ann := &clubMember{Service: s, login: "ann"}
 	ann.readUntilNear("200 ann", "/me")
+	// Each read at the primary makes and removes a file, and so gives Ann a newer token.
+	starts := func() float64 { return s.Cluster.Metrics("rome-1").Sum("driftwell_reader_starts_total") }
+	s.Cluster.Eventually("one reader to outlast such a version", func() error {
+		before, token := starts(), ann.token
+		ann.at("london-1", "200 ann", "GET /me", "")
+		ann.readUntilNear("200 ann", "/me")
+		if ann.token == token || starts() != before {
+			return fmt.Errorf("it had started %v times, and now %v", before, starts())
+		}
+		return nil
+	})
 	ann.at("london-1", "200", "POST /logout", "") // Rome's gateway does not see it, and no file shows it.
 	ann.at("rome-1", "403", "GET /me", "")
 	ann.readBesideReader(5, "403", "/me")

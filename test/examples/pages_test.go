@@ -92,7 +92,7 @@ var pages = []page{
 			body: new URLSearchParams({identity: "admin@example.com", password: "change-me-please"})})
 			.then(r => r.text()).then(auth => localStorage.setItem("__pb_superuser_auth__", auth))`,
 	},
-	mediaWiki("", nil), mediaWiki("-sessions-in-files", map[string]any{"SESSION_CACHE": "CACHE_DB"}),
+	mediaWiki("", nil), mediaWiki("-without-apcu", map[string]any{"MAIN_CACHE": "CACHE_NONE"}),
 	{ // Its image is made by hand, since npm must compile some of it: see journal/automatic-readers.md.
 		example: "directus", onlyFromInit: true, path: "/admin/users", ready: ".layout-cards .card",
 		loginPath: "/server/ping",

@@ -33,6 +33,9 @@ func (s *Server) Serve(
 	now := s.moment()
 	s.mu.Lock()
 	resting, isExpected := j.of.learner.Resting(now, j.read), j.of.learner.Expects(now, j.read)
+	if !j.of.learner.IsWorthWaiting(now, j.read) { // It would outrun the next reader too.
+		j.req.MaxWait = min(j.req.MaxWait, headStart)
+	}
 	s.mu.Unlock()
 	if resting != agreement.Near {
 		j.count(resting, "")
