@@ -36,6 +36,7 @@ The figures are medians of 3 or 5 loads, after 4 to learn from, in ms. All ran o
 | The four rules | Django, empty cache | 1,456 | about 1,550 until it has learned | 233 |
 | A time at the end of a query is ignored, with the next step | DokuWiki, warm | 504 | 334 | 108 |
 | A snapshot stands for later versions with the same files, and a late reader is raced | MediaWiki, sessions in memory, empty cache | 1,081 | **1,549** | 557 |
+| A caller who keeps outrunning the reader waits for no new one | MediaWiki without APCu, empty cache | 1,093 | **1,502** | 1,181 |
 | A lifetime without `public` is shared among strangers, and a write starts the next reader at once | PocketBase, empty cache | 2,903 | 2,415 | 1,445 |
 
 Steps that share a row were not timed apart.
@@ -52,7 +53,7 @@ Here the token stays exact, and the copy compares the two trees instead. Only th
 | DokuWiki | 1,043, 169 | **6.2×** | 504, 108 | **4.7×** | |
 | MediaWiki as installed, with APCu | 1,081, 557 | 1.9× | 418, 403 | 1.0× | The session is in memory, and the reader shows a stranger's page. It was never served. |
 | The same with `$wgSessionCacheType = CACHE_DB` | 1,076, 499 | 2.2× | 349, 399 | 0.9× | Each instance has its own cache of parsed pages, and prints that entry's times in the page. |
-| MediaWiki without APCu | NOAPCU | Each logged-in view changes its database. |
+| MediaWiki without APCu | 1,093, 1,181 | 0.9× | 345, 376 | 0.9× | Each logged-in view changes its database. |
 | PocketBase | 2,903, 1,445 | 2.0× | 662, 699 | 0.9× | It writes at each load. |
 | Node-RED's editor, which has no login | 2,386, 1,539 | 1.6× | 2,574, 1,490 | 1.7× | A third of its requests still went to London, and we did not find out why. |
 | Directus's list of users | 4,320, 4,776 | 0.9× | 3,898, 3,740 | 1.0× | It writes at each load, and starts slowly. This row is from before all but the first step. |
