@@ -17,7 +17,8 @@ import (
 func clubhouseSpec() rig.Spec {
 	return rig.Spec{
 		"name": "clubhouse", "image": images.App{Name: "clubhouse", Package: "./test/apps/clubhouse"}, "port": 8080,
-		"state": "/data", "consistency": "session", "readers": "auto", "reads": []string{"GET /"}, "placement": "manual",
+		"state": "/data", "consistency": "session", "readers": "auto", "reads": []string{"GET /"},
+		"placement": "manual",
 	}
 }
 

@@ -13,7 +13,7 @@ type PrivateChange struct {
 	Name  string
 	// IsNew says that the version under the layer has no such name.
 	IsNew bool
-	// Sum stands for what it has become. It rests on checksums, and so proves nothing against a client that crafts them.
+	// Sum stands for what it has become. It rests on checksums, which a client could craft.
 	Sum uint64
 }
 
