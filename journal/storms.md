@@ -29,8 +29,8 @@ So the floor for a storm is the wakes' CPU divided by the idle cores. What can b
 | | |
 |---|---|
 | **Wakes are paced** (`fair.Pacer`) | A node runs one for every four processors, and more only while processors are idle, which it measures every 50 ms. A turn lasts from the mount until the app is healthy. It lapses after 1 to 4 s, the later the more apps are still starting. The start of a service that was in use, as in a failover, does not queue. Opening a copy is paced likewise. |
-| **A start gives way** (`container/giveway.go`) | It has a time slice of 20 ms until it is healthy, so any thread that wakes may preempt it. Its share is the same. This needs Linux 6.12. |
-| **Members rejoin in turn** | After a node's start, four at a time, and more while processors are idle. One that a request or a peer asks for goes at once, and so does one that has jobs or never sleeps. |
+| **A start gives way** (`container/giveway.go`) | While six or more wakes wait, each has a time slice of 20 ms until it is healthy, so any thread that wakes may preempt it. At first every start did, which a failover on a busy machine cannot afford. This needs Linux 6.12. |
+| **Members rejoin in turn** | After a node's start, four at a time, and more while processors are idle. One that a request or a peer asks for goes at once, and so does one that has jobs or never sleeps. On a busy machine the others also wait, up to 5 s, for apps that are starting. |
 | **A silent peer lingers** (`peer/silence.go`) | It is down after the same 600 ms, and its calls and streams end, because a failover waits for that. Its heartbeats and messages stay connected for 1.8 s more. So a node that was late finds its peers as it left them, and is up again at its first pong. |
 | **A start outlasts a moment without a quorum** | Its leader waits 2 s before it resigns. It holds up no election meanwhile. |
 
@@ -56,6 +56,27 @@ So the floor for a storm is the wakes' CPU divided by the idle cores. What can b
 | And starts give way | 1.6 s | 21; 64 ms and 22; 89 ms |
 
 Rejoining in turn took the median wait in the first 5 s after a restart from 2.1 s to 0.16 s, and the worst from 5.4 to 3.8 s. In the busier run they were 1.6 and 5.6 s. The price is that all were redundant after 9 s, and not 6.
-No node was taken for down in any of these runs, so lingering and the wait for a quorum have only their tests. The pacing of opens was not measured by itself.
+No node was taken for down in those runs, so lingering and the wait for a quorum have only their tests. The pacing of opens was not measured by itself.
+
+## Beside 0.4.0
+
+`-storm-nodes 6 -storm-services 600 -storm-rate 115 -storm-seeds 1`, on four shared cores: as many members for each node, and wakes for each core, as at full size. One run each, at a load average of about 70. Both had this tree's relay.
+
+| | 0.4.0 | Now | Target |
+|---|---|---|---|
+| 300 wakes: median; worst | 4.4; 8.2 s | **13.4; 27.2 s** | all answered: met |
+| The others meanwhile: median; p99 | 45; 775 ms | 26; 169 ms | |
+| Their p99 rises | 35 times | 7 times | 2: **missed** |
+| Nodes taken for down | 0 | 0 | met |
+| After a restart, each service's first answer: median | 6.2 s | 5.4 s | 3 s: **missed** |
+| Of which the nodes' own start | 3.1 s | 3.2 s | |
+
+**The wakes pay for the others, and by more than they should.** The processors were 97% busy, and the nodes used 186 ms for each wake, against 80. A slow storm feeds itself: 300 leaders and their requests poll while they wait, the load beside them runs for longer,
+and the first to be woken fall asleep again after 10 s. Those were not told apart. The next step is to queue a wake before its leader opens, with its request parked.
+Without giving way, the wakes took 10.4 and 22.6 s, and the others' p99 was 213 ms. So most of the price is the pacing's.
+
+**The full size was not measured.** Twelve nodes with 1,000 services collapsed on four cores, with some 400 downs in every 10 s, before any storm. The cause was the development cluster's relay. It had a session's weight against 48 for the nodes, got an eighth of a core,
+and so silenced every link. Its threads' priority changed nothing, because the kernel shared by session. With the session's raised in that same run, it took most of a core, and downs fell to 10 to 30 in 10 s. It now goes first where nodes outnumber the processors, except on cgroup v2.
+The collapse of 0.4.0 may have had the same cause. That run also shows what is left of the loop: 5,600 downs brought 12,900 elections, most of them in groups that slept. Those need not heed a peer that only lingers.
 
 The benchmark's first audit found bookings missing. It had read without a session's token, which allows an old copy. With the token, none was missing in any run.
