@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"testing"
@@ -80,6 +81,17 @@ func TestAShutdownWaitsOnlyAMinuteForAStart(t *testing.T) {
 	})
 }
 
+func TestAShutdownCutsNoStartShort(t *testing.T) {
+	if testkit.KnownBug(t, "1 of its starts were cut short") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newStarting(t, 3*time.Minute, true)
+		c.shutDown()
+		c.primary.expectStop(t, 0)
+	})
+}
+
 func TestASaveOutlivesAStartThatIsCutShort(t *testing.T) {
 	t.Parallel()
 	const start = 3 * time.Minute
@@ -124,10 +136,7 @@ func savesLostBy(t *testing.T, hungStarts int32) int32 {
 	c.deploy("slow")
 	c.backup.platform.hungStarts.Store(hungStarts)
 	c.moveToBackup()
-	testkit.Polling{Every: time.Second, For: 10 * time.Minute}.Await(t, "a start to end", func() bool {
-		code, _ := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"after"}`)
-		return code == http.StatusCreated
-	})
+	c.awaitWrite()
 	return c.backup.platform.lostSaves.Load()
 }
 
@@ -144,6 +153,45 @@ func TestASaveOutlivesManyStartsThatAreKilledForTheirTime(t *testing.T) {
 		if savesLostBy(t, 3) > 0 {
 			t.Error("a start found no save")
 		}
+	})
+}
+
+// newEndless returns a service that has moved to a start which has called out, and will never be healthy.
+func newEndless(t *testing.T) *polled {
+	c := newPolled(t, "stop_grace: 5s\nreaders: none\n")
+	c.spec.Env = map[string]string{startEnv: "20s", consumeEnv: "y", callEnv: "y"}
+	c.deploy("slow")
+	c.backup.platform.hungStarts.Store(1)
+	c.moveToBackup()
+	c.primary, c.backup = c.backup, c.primary
+	time.Sleep(5 * time.Minute)
+	return c
+}
+
+func (c *polled) awaitWrite() {
+	testkit.Polling{Every: time.Second, For: 10 * time.Minute}.Await(c.t, "a write to succeed", func() bool {
+		code, _ := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"after"}`)
+		return code == http.StatusCreated
+	})
+}
+
+func TestACorrectionReplacesAStartThatHasCalledOutAndHangs(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newEndless(t)
+		c.spec.Env = nil
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		request := release.Request{ID: "quick", Code: &release.Code{Spec: c.spec, ImageDigest: "sha256:0"}, Unrehearsed: true}
+		testkit.Must(c.backup.operator.Deploy(ctx, serviceName, request, func(operator.Progress) {}))
+		c.awaitWrite()
+	})
+}
+
+func TestAMoveLeavesAStartThatHasCalledOutAndHangs(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newEndless(t)
+		c.moveToBackup()
+		c.awaitWrite()
 	})
 }
 

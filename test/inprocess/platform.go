@@ -528,10 +528,12 @@ func makeLinks(v *volume.View) (bytes int, err error) {
 func (*process) Working(bool) bool          { return false }
 func (*process) Responsive() bool           { return true }
 func (*process) Healthy(time.Duration) bool { return true }
-func (*process) Exits() (uint64, bool)      { return 0, true }
-func (*process) Ending() bool               { return false }
-func (*process) Freeze() error              { return nil }
-func (*process) Thaw() error                { return nil }
+
+func (*process) CheckUp(time.Duration) app.CheckUp { return app.CheckUp{Status: http.StatusOK} }
+func (*process) Exits() (uint64, bool)             { return 0, true }
+func (*process) Ending() bool                      { return false }
+func (*process) Freeze() error                     { return nil }
+func (*process) Thaw() error                       { return nil }
 
 func (*process) Exec(container.Command) (*container.Process, error) {
 	return nil, errors.ErrUnsupported

@@ -356,6 +356,24 @@ func (a *App) Healthy(within time.Duration) bool {
 	return err == nil && status < http.StatusBadRequest
 }
 
+// CheckUp is how `health` has responded.
+type CheckUp struct {
+	// Status is zero if it has not.
+	Status int
+	// IsLate says that it was awaited for long, and WasWorking that the app used the processor meanwhile.
+	IsLate, WasWorking bool
+}
+
+// CheckUp is [App.Healthy], with the details.
+func (a *App) CheckUp(within time.Duration) CheckUp {
+	began, used := time.Now(), a.Usage().CPU
+	status, err := a.ask(http.MethodGet, a.spec.Health, within)
+	if took := time.Since(began); err != nil && took >= within/2 {
+		return CheckUp{IsLate: true, WasWorking: (a.Usage().CPU - used).Seconds() >= workingCPUs*took.Seconds()}
+	}
+	return CheckUp{Status: status}
+}
+
 func (a *App) ask(method, uri string, within time.Duration) (status int, err error) {
 	answer, err := a.client.do(&exchange.Request{Method: method, URI: uri, Host: "localhost"}, time.Now().Add(within))
 	if err != nil {

@@ -54,6 +54,7 @@ func (j *jams) isJammed(now time.Duration, h hang, hasOthers bool) bool {
 }
 
 func (r *run) noteResponse(status int) {
+	r.use.note(status)
 	if status < http.StatusBadRequest { // A request can be rejected before it needs the lock.
 		r.served.Add(1)
 	}

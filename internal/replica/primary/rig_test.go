@@ -326,6 +326,9 @@ type counter struct {
 	litterChanges *atomic.Uint64
 	slowHealth    atomic.Bool
 	wedged        atomic.Bool
+	computes      atomic.Bool
+	healthStatus  atomic.Int32
+	checkUps      atomic.Int32
 	healthTime    atomic.Int64
 	exits         atomic.Uint64
 	exit          atomic.Pointer[container.ExitError]
@@ -526,8 +529,23 @@ func (c *counter) Healthy(within time.Duration) bool {
 		c.cachedChanges.Add(1)
 	}
 	takes := time.Duration(c.healthTime.Load())
-	<-time.After(min(takes, within))
+	select {
+	case <-time.After(min(takes, within)):
+	case <-c.dead:
+	}
 	return takes <= within && !c.unhealthy.Load() && !c.slowHealth.Load()
+}
+
+func (c *counter) CheckUp(within time.Duration) app.CheckUp {
+	c.checkUps.Add(1)
+	isHealthy := c.Healthy(within)
+	switch {
+	case c.slowHealth.Load(), time.Duration(c.healthTime.Load()) > within:
+		return app.CheckUp{IsLate: true, WasWorking: c.computes.Load()}
+	case !isHealthy:
+		return app.CheckUp{Status: http.StatusInternalServerError}
+	}
+	return app.CheckUp{Status: max(int(c.healthStatus.Load()), http.StatusOK)}
 }
 
 func (c *counter) Close() error {

@@ -184,6 +184,12 @@ func TestAStartThatHasCommittedForACallIsNotKilledForItsTime(t *testing.T) {
 		if r.primary.AwaitStart(r.t.Context()) {
 			r.t.Error("a command would wait for a start that may never end")
 		}
+		ctx, cancel := context.WithTimeout(r.t.Context(), time.Hour)
+		defer cancel()
+		r.primary.AwaitFirstRun(ctx)
+		if failure, _ := r.primary.AwaitHealthy(ctx); failure == nil || ctx.Err() != nil {
+			r.t.Error("a deploy would wait for ever")
+		}
 	})
 }
 

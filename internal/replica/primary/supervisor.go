@@ -52,6 +52,7 @@ type run struct {
 	// served counts the writes that it has answered with success.
 	served     atomic.Uint64
 	unanswered unanswered
+	use        use
 	// doubts is guarded by the viewer's lock.
 	doubts visibility.Run
 	// exits is what Exits said at the last two reports with no write lock held, the earlier first. See [lockOwners], whose lock guards it.
@@ -98,8 +99,8 @@ type supervisor struct {
 	fail func(error)
 	// awaitStart returns once a run is healthy, or has failed to become so.
 	awaitStart func(context.Context, App) error
-	// isSick asks a run after its health. It is nil if the spec has no `health`.
-	isSick func(*run) bool
+	// watchHealth is nil if the spec has no `health`.
+	watchHealth func(context.Context, *run)
 	// undoIfHung is told how each run has ended, before what a failed start wrote may be cut.
 	undoIfHung func(error)
 	// lendRoom is [capture.Mount.Starting].
@@ -281,7 +282,7 @@ func (s *supervisor) current() *run {
 	return s.healthy
 }
 
-// waitFirstRun returns once the app has been healthy or has failed, and in that case how.
+// waitFirstRun returns once the app has been healthy, is overdue or has failed, and in the last case how.
 func (s *supervisor) waitFirstRun(ctx context.Context) (failure, err error) {
 	err = s.changed.Until(ctx, func() (over bool) { over, failure = s.firstRun(); return over })
 	return failure, err
@@ -290,7 +291,7 @@ func (s *supervisor) waitFirstRun(ctx context.Context) (failure, err error) {
 func (s *supervisor) firstRun() (over bool, failure error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.healthy != nil || s.firstErr != nil, s.firstErr
+	return s.healthy != nil || s.firstErr != nil || s.overdue != nil, s.firstErr
 }
 
 func (s *supervisor) health() (healthy bool, failures int, lastErr error) {

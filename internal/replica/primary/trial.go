@@ -180,7 +180,7 @@ func (p *Primary) AwaitCommits(ctx context.Context) error {
 	return p.commits.awaitCommits(ctx)
 }
 
-// AwaitFirstRun returns once the app has been healthy or has failed, if it is meant to run.
+// AwaitFirstRun returns once the app has been healthy, has failed or is overdue, if it is meant to run.
 func (p *Primary) AwaitFirstRun(ctx context.Context) {
 	_ = p.FirstStartFailure(ctx) // The caller looks at the outcome in its own way.
 }
@@ -198,7 +198,8 @@ func (p *Primary) FirstStartFailure(ctx context.Context) (failure error) {
 	return failure
 }
 
-// AwaitHealthy returns once the app is healthy or is not meant to run, or else with how its next start has failed.
+// AwaitHealthy returns once the app is healthy or is not meant to run, or else with how its next start has failed
+// or why it is overdue.
 func (p *Primary) AwaitHealthy(ctx context.Context) (failure, err error) {
 	ctx, stop := notify.Either(ctx, p.ctx)
 	defer stop()
@@ -206,7 +207,7 @@ func (p *Primary) AwaitHealthy(ctx context.Context) (failure, err error) {
 	err = p.app.changed.Until(ctx, func() bool {
 		healthy, failures, last := p.app.health()
 		failure = last
-		return healthy || p.cfg.Spec.Stopped || failures > before && last != nil
+		return healthy || p.cfg.Spec.Stopped || last != nil && (failures > before || p.IsOverdue())
 	})
 	return failure, err
 }
