@@ -20,6 +20,11 @@ func (b History) Recover(request string, number id.Release, lost spec.Spec, now 
 		Code: current.WithRoomOf(lost), Secrets: current.Secrets,
 	}
 	next.Spec.Stopped = lost.Stopped || number == 0 && current.Spec.Stopped
+	if next.Spec.HasInstances() { // Only its service stops an instance.
+		next.LeftWrites = b.HasLeftWrites()
+	} else if b.HasLeftWrites() {
+		next.Spec.Stopped = true
+	}
 	changes := map[string]any{}
 	if lost.Private && !next.Spec.Private {
 		next.Spec.Private, changes["private"] = true, true

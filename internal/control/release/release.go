@@ -109,7 +109,8 @@ type Release struct {
 	// Attempts counts the times that a primary has taken it up.
 	Attempts int `json:"attempts,omitempty"`
 	// LeftWrites marks a release whose first start had writes committed for a call to the outside, though its tenant
-	// has not said that the release before can go on with them. See [History.HasLeftWrites].
+	// has not said that the release before can go on with them. It passes to later failures and to a recovery.
+	// See [History.HasLeftWrites].
 	LeftWrites bool `json:"left_writes,omitempty"`
 	// Failure is why it failed, and Output the last that its app printed.
 	Failure string   `json:"failure,omitempty"`
@@ -351,7 +352,7 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 	case busy:
 		return b, next, Refusef("release %d (%s) is still being deployed; try again when `driftwell releases %s` shows that it has ended",
 			pending.Number, pending.Reason, current.Spec.Name)
-	case needsItsOwn || !current.runsAs(next):
+	case needsItsOwn || !current.runsAs(next), request.Power == Start && b.HasLeftWrites():
 	case request.Incomplete && request.Power == "":
 		if !next.IsForEveryInstance() {
 			next.Reason = reasonRetry
@@ -451,6 +452,7 @@ func (b History) TakeOver(number id.Release, now time.Time) History {
 func (b History) Fail(number id.Release, why string, output []string) History {
 	return b.changePending(number, func(_ History, r *Release) {
 		r.State, r.Secrets, r.Failure, r.Output = Failed, nil, why, output
+		r.LeftWrites = b.HasLeftWrites() // Earlier failures are forgotten.
 	}).forgetOld(Failed)
 }
 

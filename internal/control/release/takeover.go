@@ -27,15 +27,16 @@ func (b History) LeaveWrites(number id.Release) History {
 // HasLeftWrites reports whether the state has writes of a later release than the current one. The current one's app
 // could misread or overwrite them, so it must not run until a command has brought another release.
 func (b History) HasLeftWrites() bool {
-	current := b.Current().Number
-	return slices.ContainsFunc(b, func(r Release) bool { return r.LeftWrites && r.Number > current })
+	current := b.Current()
+	isLater := func(r Release) bool { return r.LeftWrites && r.Number > current.Number }
+	return slices.ContainsFunc(b, isLater) || current.LeftWrites && current.Reason == reasonRecover
 }
 
 // StopAfter begins a release that stops the service, if the newest has failed and left writes. An instance's releases
 // come only from its service, so it just waits for the next.
 func (b History) StopAfter(failed id.Release, now time.Time) History {
 	newest := b[len(b)-1]
-	hasFailed := newest.Number == failed && newest.State == Failed
+	hasFailed := newest.Number == failed && newest.State == Failed && newest.Power() != Stop
 	current := b.Current()
 	if !hasFailed || !b.HasLeftWrites() || current.Spec.HasInstances() {
 		return b

@@ -1,11 +1,13 @@
 package release
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -44,5 +46,43 @@ func TestOnlyARollbackGoesByTheCurrentReleasesCallsAtStart(t *testing.T) {
 	}
 	if rollback.MayCallAtStart(Release{Code: Code{ImageDigest: "2"}}) {
 		t.Error("a rollback may call though no spec has the key")
+	}
+}
+
+func TestOnlyItsOwnersWordRunsTheOldCodeOnAFailedReleasesWrites(t *testing.T) {
+	var now time.Time
+	begin := func(h History, request Request) (History, id.Release) {
+		h, r, err := h.Begin(request, now)
+		testkit.Check(t, err)
+		return h, r.Number
+	}
+	runs := func(h History) bool { return !h.HasLeftWrites() && !h.Current().Spec.Stopped }
+	for _, more := range []string{"", ", instances: {key: host}"} {
+		text := "{name: a, image: a, port: 80, outbound: true" + more + "}"
+		declared := testkit.Must(spec.Parse("", []byte(text)))
+		code := func(image any) *Code { return &Code{Source: text, Spec: declared, ImageDigest: fmt.Sprint(image)} }
+		trying, number := begin(Found(Request{ID: "first", Code: code(1)}, now), Request{ID: "second", Code: code(2)})
+		trying = trying.LeaveWrites(number)
+
+		failed := trying.Fail(number, "it is no good", nil)
+		for i := range 2 * keepEach {
+			failed, number = begin(failed, Request{ID: fmt.Sprint(i), Code: code(3)})
+			failed = failed.Fail(number, "its rehearsal failed", nil)
+		}
+		unstopped := failed.StopAfter(number, now)
+		if stop, ok := unstopped.Pending(); ok {
+			unstopped = unstopped.Fail(stop.Number, "it was interrupted", nil).StopAfter(stop.Number, now)
+		}
+		for after, h := range map[string]History{
+			"a recovery": trying.Recover("recover", 1, declared, now), "many failures": failed, "a failed stop": unstopped,
+		} {
+			if _, isBusy := h.Pending(); isBusy || runs(h) {
+				t.Errorf("after %s%s the old code runs, or releases never end", after, more)
+				continue
+			}
+			if h, number := begin(h, Request{ID: "start", Power: Start}); !runs(h.Promote(number)) {
+				t.Errorf("after %s%s a start changes nothing", after, more)
+			}
+		}
 	}
 }
