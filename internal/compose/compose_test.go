@@ -34,6 +34,7 @@ func inspect(_ context.Context, ref string) (image.Declared, error) {
 	ports := map[string][]int{"shop": {8080}, "postgres": {5432}, "tools": {7000}}
 	commands := map[string][]string{
 		"shop-migrations": {"rails", "db:migrate"}, "old-migrations": {"/load"}, "loader": {"/load"},
+		"postgres": {"postgres"},
 	}
 	entrypoints := map[string][]string{"loader": {"/load"}}
 	return image.Declared{Ports: ports[ref], Entrypoint: entrypoints[ref], Command: commands[ref]}, nil

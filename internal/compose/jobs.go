@@ -96,7 +96,17 @@ func (c *conversion) seemsToEnd(s *service) bool {
 func (c *conversion) mayBeJob(s *service) bool {
 	_, last := steps(s.program())
 	saysItStays := s.alwaysRestarts() || namesWorker(s.Name, last) || idles.MatchString(last) || s.hasHealthCheck()
-	return !saysItStays || c.seemsToEnd(s)
+	return !saysItStays && !s.runsItsStore() || c.seemsToEnd(s)
+}
+
+// runsItsStore reports whether s only gives other settings to the database, cache or broker that its image runs.
+func (s *service) runsItsStore() bool {
+	if s.declared == nil || s.Entrypoint != nil || !slices.ContainsFunc(s.declared.Ports, isStorePort) {
+		return false
+	}
+	usual := s.declared.Command[len(s.declared.Entrypoint):]
+	isSameProgram := len(usual) > 0 && len(s.Command) > 0 && s.Command[0] == usual[0]
+	return s.passesOnlyFlags() || isSameProgram && !strings.HasSuffix(usual[0], "sh")
 }
 
 // outlastsItsJob reports whether a service with no port seems to do a job and then stay up.

@@ -125,3 +125,16 @@ func TestASlowJobThatLooksLikeAWorkerEndsBeforeAnyRequest(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// The app may have its host in its code, so nothing in the file need refer to it.
+func TestADatabaseWithSettingsOfItsOwnIsNoJob(t *testing.T) {
+	examples := map[string]example{}
+	for command, want := range map[string]string{
+		"postgres -c max_connections=200": "db runs until-done",
+		"-c max_connections=200":          "db runs until-done",
+		"psql -f /tables.sql":             "db runs once",
+	} {
+		examples[command] = example{services: shop + "db: {image: postgres, command: " + command + "}", want: want}
+	}
+	try(t, examples)
+}

@@ -822,3 +822,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Names of litter hid data](litter-hid-data.md)
 - [A save missed a record that was already shown](a-save-missed-a-record-that-was-shown.md)
 - [A sick app looked well](a-sick-app-looked-well.md)
+- [Load passed for sickness](load-passed-for-sickness.md)
+- [A deploy waited for a start that never ended](a-deploy-waited-for-an-endless-start.md)
+- [The mark of a failed release's writes was lost](the-mark-of-left-writes-was-lost.md)
+- [`init --compose` took a database for a job](a-database-was-taken-for-a-job.md)
