@@ -13,6 +13,7 @@ The gateway buffers the body first, as it did anyway, and parses it.
 | prefer `?query=`, a stored document's ID or its hash | any query string is refused, and all extensions but the client's name |
 | decode another character set | only UTF-8 is taken |
 | choose another operation than `operationName` | every operation must be a query |
+| end a block string at another of four quotes | four in a row are refused |
 | end a comment elsewhere | the characters on which line ends differ are refused |
 
 **Not chosen.** A search for the word `mutation` needs no parser, but takes a field or a string of that name for a write, and passes what is not GraphQL at all.

@@ -30,7 +30,9 @@ func hasOnlyQueries(text string) bool {
 	const otherLineEnds = "\x00\v\f\u0085\u2028\u2029"
 	// Others do not end one at a lone carriage return.
 	hasLoneReturn := strings.Count(text, "\r") != strings.Count(text, "\r\n")
-	if !utf8.ValidString(text) || strings.ContainsAny(text, otherLineEnds) || hasLoneReturn {
+	// Some end a block string at the first three of four quotes, and some at the last three.
+	hasVagueEnd := strings.Contains(text, `""""`)
+	if !utf8.ValidString(text) || strings.ContainsAny(text, otherLineEnds) || hasLoneReturn || hasVagueEnd {
 		return false
 	}
 	document, err := parser.ParseQueryWithTokenLimit(&ast.Source{Input: text}, maxTokens)

@@ -40,6 +40,7 @@ var bodies = map[string]bool{
 	query(`query Q { a } mutation M { b }`):                            false,
 	query("{ a } #\u2028mutation M { b }"):                             false,
 	query("{ a(s: #\r\"\"\"\n1) } mutation M { b } # \"\"\") }"):       false,
+	query(`{ a(s: ["""x""""]) } mutation M { b } # "]) }`):             false,
 	query(`fragment F on A { b }`):                                     false,
 	query(`{ a`):                                                       false,
 	query(strings.Repeat("{a", 6000) + strings.Repeat("}", 6000)):      false,

@@ -487,3 +487,19 @@ func TestADropIsAbandonedOnceItsCopyIsNeeded(t *testing.T) {
 		t.Errorf("the group is %q with plan %+v", w.shape(), w.Plan)
 	}
 }
+
+func TestARequestMayNameAnyNode(t *testing.T) {
+	names := []id.Node{"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}
+	for _, verb := range []Verb{MovePrimary, AddCopyAt} {
+		for _, name := range names {
+			w := newWorld(t, 1, names...)
+			w.settle()
+			w.Plan = testkit.Must(w.Resolve(Request{Verb: verb, Site: w.at(name).Site, Node: name}))
+			w.settle()
+			isDone := w.at(name).HasCopy && (verb == AddCopyAt || w.Primary == name) && w.Plan == Plan{}
+			if !isDone || len(w.sites(Node.isVoter)) != 3 || len(w.sites(Node.readyCopy)) < 2 {
+				t.Errorf("%s %s left %q:\n%s", verb, name, w.shape(), strings.Join(w.steps, "\n"))
+			}
+		}
+	}
+}
