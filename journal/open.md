@@ -12,6 +12,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Starts
 
+- **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left).
 - **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
 
 ### Former members
@@ -51,6 +52,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Requests
 
+- **A reader can show half of background work:** `TestNoReaderIsShownHalfOfABackgroundJob`. [A bare server need not](stated-limits.md#what-stays-a-known-issue), and [no cut shows such work](hiding-work.md#what-remains).
 - **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
@@ -72,6 +74,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Nodes and apps
 
+- **A voter that is restored with its memory can lose a write, if nobody within reach knows of its later self:** `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing`. [Two cures were built, and neither was kept](restored-memory.md).
 - **A reboot needs every holder of its proof:** `TestARebootOutlivesTheLossOfItsProofsHolder`. [Any cure lets an old disk vote](bugs/a-clean-restart-needed-its-one-holder.md), as does one for [a node that is cut off as it stops](bugs/a-clean-restart-left-no-proof.md#what-remains).
 - **A write that hangs costs a service its live readers until the app next starts,** as one whose connection the app drops does. If the app never lets go of it, readers are shown nothing for five minutes, and then the app is restarted.
 - **A reaper that the app kills leaves its command to process 1:** `TestNothingOfACommandWhoseReaperIsKilledPassesToTheFirstProcess`. The kernel gives orphans only to a process of their own pid namespace,

@@ -45,7 +45,8 @@ The simulation was `go test ./test/sim -run TestGroupGoesOnWhile -seed 1000 -see
 The first design cures case 1, but a pause or a partition beside a lost voter then needs `node vouch`. The second needs nobody. It costs every such partition half a minute, against P47, and only puts the loss off.
 
 No design can have both. If b was only paused and a is lost, b and c have the same memory, disks and messages as in case 1, and P47 says that they go on.
-Nor is case 1 within f = 1: of the two voters that had the write, one has lost it and the other is out of reach. So it is [a stated limit](../docs/guarantees.md#stable-storage). `TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop` shows what follows, and `TestAPartitionBesideALostVoterNeedsNoOperator` guards the other side.
+Nor is case 1 within f = 1: of the two voters that had the write, one has lost it and the other is out of reach. But it takes no false word, the cut need only be brief, and the first design cures it.
+So it stays a known issue, and `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing` an expected failure. `TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop` shows what follows, and `TestAPartitionBesideALostVoterNeedsNoOperator` guards the other side.
 
 No real machine was restored. The random simulation restores disks and never memory, so it shows only that the new rules quarantine no sound disk.
 Its checker first excused any restored node that had ever left. It now keeps its own account of syncs (`test/sim/departure.go`), and allows a quarantine only

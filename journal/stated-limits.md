@@ -39,7 +39,7 @@ The last lines of a failed release or of a job are stored with the service, so a
 ## What stays a known issue
 
 - **A reader shows half of a background job.** The argument was that a snapshot shows what a restart after `kill -9` would. It does, but nothing was killed: in the fourth run a direct client never sees the half, and a snapshot of those files would.
-  Nor is it a false word. `check` offers `readers: snapshot`, and the manual named such a job only against `live`. It has since become a limit by the stricter rule: [no system could tell](hiding-work.md#what-remains).
+  Nor is it a false word. `check` offers `readers: snapshot`, and the manual named such a job only against `live`. [No cut shows such work](hiding-work.md#what-remains).
 - **A write that is stopped for hanging stays half done.** Driftwell itself kills the app, where a bare server might have finished. Its client is told `in-doubt`, so it is no wrong answer, and it has joined the entry on that restart.
 - **One voter that is restored with its memory.** That is one fault, with no false word. [Two cures were built](restored-memory.md).
 

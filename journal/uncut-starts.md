@@ -61,6 +61,7 @@ A failover in mid-start repeats the whole recovery. A deploy that meets a start 
 ## What is left
 
 A start that has been cut for a call or for room loses its save to a crash, to a shutdown that has waited a minute, or to a planned stop once it is overdue. One server loses it too, whenever its app is ended between the deletion and its next save.
-To leave such a start uncut is what 0.4.0 did for calls in a trial start, and it charged twice. So [the guarantees](../docs/guarantees.md#the-app-is-a-black-box) state this as a limit.
+To leave such a start uncut is what 0.4.0 did for calls in a trial start, and it charged twice. It was stated as a limit for that reason.
+But one server has no failover or move that ends an app which was running well, so a review made it a known issue again (`TestAShutdownCutsNoStartShort`).
 
 **Tests:** `TestASaveOutlivesAStartThatIsCutShort`, and those in `replica/primary/start_test.go`.

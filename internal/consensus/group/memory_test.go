@@ -178,6 +178,13 @@ func TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop(t *testi
 	second.expectStoppedWith(later)
 }
 
+func TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing(t *testing.T) {
+	if !testkit.KnownBug(t, "a leader lacks the committed entry") {
+		c, written := restoreOneMemory(t, false)
+		c.expectNoLeaderWithout(written)
+	}
+}
+
 // c has restarted since the snapshot, so its node cannot expose the restore. But its disk has a later configuration.
 func TestAVoterWhoseMemoryIsRestoredElectsNobodyWhoKnowsOfItsLaterLog(t *testing.T) {
 	c, onlyC := newTrio(t), []id.Node{"c"}

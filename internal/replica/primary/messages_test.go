@@ -201,3 +201,13 @@ func FuzzSocketScanner(f *testing.F) {
 		}
 	})
 }
+
+func TestNoReaderIsShownHalfOfABackgroundJob(t *testing.T) {
+	if testkit.KnownBug(t, "the last cut is for") {
+		return
+	}
+	withSnapshots(t, func(r *rig) {
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+	})
+}
