@@ -73,7 +73,7 @@ No node was taken for down in those runs, so lingering and the wait for a quorum
 
 **The wakes pay for the others, and by more than they should.** The processors were 97% busy, and the nodes used 186 ms for each wake, against 80. A slow storm feeds itself: 300 leaders and their requests poll while they wait, the load beside them runs for longer,
 and the first to be woken fall asleep again after 10 s. Those were not told apart. The next step is to queue a wake before its leader opens, with its request parked.
-Without giving way, the wakes took 10.4 and 22.6 s, and the others' p99 was 213 ms. So most of the price is the pacing's.
+Without giving way, the wakes took 10.4 and 22.6 s, and the others' p99 was 213 ms. With twice the places they took 16.9 and 29.6 s. So neither explains it, and the cause is not known. The gateway's choosing among members for waiting requests was 5% of the profile.
 
 **The full size was not measured.** Twelve nodes with 1,000 services collapsed on four cores, with some 400 downs in every 10 s, before any storm. The cause was the development cluster's relay. It had a session's weight against 48 for the nodes, got an eighth of a core,
 and so silenced every link. Its threads' priority changed nothing, because the kernel shared by session. With the session's raised in that same run, it took most of a core, and downs fell to 10 to 30 in 10 s. It now goes first where nodes outnumber the processors, except on cgroup v2.
