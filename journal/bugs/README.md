@@ -826,3 +826,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A deploy waited for a start that never ended](a-deploy-waited-for-an-endless-start.md)
 - [The mark of a failed release's writes was lost](the-mark-of-left-writes-was-lost.md)
 - [`init --compose` took a database for a job](a-database-was-taken-for-a-job.md)
+- [Random keys that recur were sent uncompressed](recurring-keys-were-sent-uncompressed.md)

@@ -164,6 +164,20 @@ func TestOnlyRandomBytesAreSparedCompression(t *testing.T) {
 	}
 }
 
+func TestRandomKeysThatRecurAreCompressed(t *testing.T) {
+	const keys, keyBytes, fileBytes = 1000, 32, 1 << 20
+	stock, picks := noise(1, keys*keyBytes), rand.New(rand.NewPCG(1, 2))
+	var index []byte
+	for len(index) < fileBytes {
+		index = append(index, stock[picks.IntN(keys)*keyBytes:][:keyBytes]...)
+	}
+	primary, backup := newMember(t, Options{}), newMember(t, Options{})
+	primary.write("index", 0, index)
+	if size := backup.apply(primary.cut()); size > fileBytes/3 {
+		t.Errorf("%d bytes took %d", fileBytes, size)
+	}
+}
+
 func TestANewPrimaryFindsOldSources(t *testing.T) {
 	data := noise(1, 1<<20)
 	for name, prepare := range map[string]func(*member, [][]byte){
