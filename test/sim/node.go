@@ -387,7 +387,8 @@ func (n *node) tidy() {
 		return
 	}
 	// Copies are read in some stretches of time and not in others, so that they follow the log in both ways.
-	if n.w.now/(10*time.Second)%2 == 0 {
+	// Only they are, since any input would also make up for a wake-up that a member has failed to ask for.
+	if n.w.now/(10*time.Second)%2 == 0 && n.group.Summary().HasCopy {
 		n.step(func(g *group.Group) { g.Read(n.now()) })
 	}
 	if n.group == nil {
