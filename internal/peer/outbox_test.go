@@ -7,9 +7,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func testWriter(ctx context.Context, conn *bytes.Buffer, hasRoom func() bool) *messageWriter {
@@ -42,6 +47,27 @@ func TestASenderWritesOnlyWhatCannotWaitOrPassAnother(t *testing.T) {
 			t.Errorf("with %s: written %v, queued %v", name, written, queued)
 		}
 		end()
+	}
+}
+
+// A sender may be another connection's reader, so two nodes that waited for each other's sockets would never go on.
+func TestASenderNeverWaitsForAPeerThatHasStoppedReading(t *testing.T) {
+	for _, size := range []int{200, 3000, frameBufferBytes - 2*overheadBytes} {
+		listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		conn := testkit.Must(tcpNetwork{}.Dial(t.Context(), listener.Addr().String()))
+		testkit.Check(t, conn.SetWriteDeadline(time.Now().Add(time.Minute)))
+		w := &messageWriter{
+			conn: conn, hasRoom: conn.(*socket.Conn).HasRoom, topics: topicEncoder{},
+			fail: func(err error) { t.Fatalf("a write of %d bytes has waited: %v", size, err) },
+		}
+		written := 0
+		for ; w.tryWrite(message{topic: "a", data: make([]byte, size)}); written++ {
+			w.wroteAt = time.Time{}
+		}
+		if written == 0 && runtime.GOOS == "linux" {
+			t.Errorf("no message of %d bytes was written", size)
+		}
+		testkit.Check(t, conn.Close(), listener.Close())
 	}
 }
 
