@@ -198,7 +198,7 @@ type trial struct {
 // If only some undeclared files stand between the app and a reader, it is tried again with those
 // called disposable, and so emptied before each fresh start. They are recommended if that loses nothing.
 func tryRequests(ctx context.Context, cfg Config) (*Report, error) {
-	if cfg.Spec.Readers == spec.ReadersAuto { // It vouches for nothing, so there is nothing to refute.
+	if cfg.Spec.Readers == spec.ReadersAuto { // It vouches for nothing that a trial could refute.
 		cfg.Spec.Readers = spec.ReadersNone
 	}
 	t, err := hold(ctx, cfg)

@@ -31,10 +31,12 @@ image: %s
 # stop_grace: 10s # how long the app may take to save and exit
 `
 
-// readsText is in every draft that has a port for HTTP.
+// readsText is in every draft that has a port for HTTP. Automatic readers make some apps' pages five times as fast
+// from afar. They are off because no comparison shows what a read does to the app's memory, and are for a tenant who
+// knows that it does nothing: see journal/automatic-readers.md.
 const readsText = `
 consistency: session # each client sees its own writes at once, and those of others soon
-readers: auto # a read is served nearby once copies have agreed with the primary about it
+# readers: auto # serves reads nearby; only if no GET changes the app's memory, as a logout may
 # All other requests are writes, whose responses are saved at several sites.
 reads:
   - GET /
