@@ -185,6 +185,35 @@ func TestACommandRunsLikeTheAppAndOnlyForItsOwner(t *testing.T) {
 	first.ends(125, "its container has ended")
 }
 
+func TestACommandInAStoppedServiceIsSavedAndGivesWayToAStart(t *testing.T) {
+	t.Parallel()
+	topology := threeSites()
+	topology.Sites[0].Nodes = 2
+	c := rig.Up(t, topology)
+	owner := c.Tenant("owner")
+	spec := splitApp().With(recordsSidecar(rig.Spec{"env": map[string]string{"WHO": "sidecar"}}))
+	s := owner.Deploy(spec, "--primary", "london")
+	s.AwaitRedundant()
+	owner.Run("stop", s.Name)
+
+	first, sidecar := openShell(owner, s.Name), openShell(owner, s.Name, "--sidecar", apps.SplitRecords)
+	sidecar.expect("env WHO", "sidecar")
+	sidecar.send("exit 7")
+	sidecar.ends(7, "")
+	first.expect("write /note saved", "")
+	for _, node := range []string{"london-2", "london-1"} {
+		c.Run("move", s.Name, "--primary", node, "--force")
+		s.Await("the move", func(seen status.Service) bool { return string(seen.Primary.Node) == node })
+	}
+	first.ends(125, "")
+
+	last := openShell(owner, s.Name)
+	last.expect("read /note", "saved")
+	owner.Run("start", s.Name)
+	last.ends(125, "")
+	openShell(owner, s.Name).expect("read /note", "saved")
+}
+
 // docs/deploying.md: if the primary moves or is replaced by a deploy, the command is killed and exec exits with 125.
 func TestADumpThatAMoveCutsShortDoesNotSucceed(t *testing.T) {
 	t.Parallel()
