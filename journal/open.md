@@ -12,6 +12,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Starts
 
+- **A start that has been cut and hangs [is never killed](uncut-starts.md#a-start-that-runs-out-of-time),** where 0.4.0 tried again: `TestAStartThatHasCalledOutAndHangsIsTriedAgain`. To try: kill it if it has removed or rewritten nothing that the last run wrote as it stopped.
 - **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left).
 - **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
 

@@ -187,6 +187,28 @@ func TestACorrectionReplacesAStartThatHasCalledOutAndHangs(t *testing.T) {
 	})
 }
 
+func TestAStartThatHasCalledOutAndHangsIsTriedAgain(t *testing.T) {
+	if testkit.KnownBug(t, "the service stays down") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newEndless(t)
+		code, _ := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"after"}`)
+		if code != http.StatusCreated {
+			t.Errorf("the service stays down, with %d", code)
+		}
+	})
+}
+
+func TestARestartReplacesAStartThatHasCalledOutAndHangs(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newEndless(t)
+		request := release.Request{ID: "again", Power: release.Restart}
+		testkit.Must(c.backup.operator.Deploy(t.Context(), serviceName, request, func(operator.Progress) {}))
+		c.awaitWrite()
+	})
+}
+
 func TestAMoveLeavesAStartThatHasCalledOutAndHangs(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newEndless(t)
