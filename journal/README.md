@@ -33,7 +33,7 @@ The reviewers and testers that these pages mention were language models that had
 | [A shortcut past net/http's server](shortcut.md) | How much of a request's CPU is the HTTP server's? |
 | [The CPU of a small request](request-path.md) | What do smaller cuts gain after that shortcut, and what remains? |
 | [One thread carries a request](one-goroutine.md) | How does a request avoid waking threads, and how near does that come to HAProxy? |
-| [A connection to the app for one client](one-clients-connection.md) | Without `keep_alive`, whose requests may share a connection? |
+| [A connection to the app for one client](one-clients-connection.md) | Without `keep_alive`, whose requests may share a connection? Nobody's: it was built, and taken out. |
 | [Bodies that flow](bodies.md) | How does a body of any size cross an ocean, with the same promises? |
 | [The tail of writes](tail.md) | Why does a write wait 30 to 50 ms at p99, and what shortens that? |
 | [A large state](large.md) | What do a failover and a move cost at 64 GB? |

@@ -70,8 +70,8 @@ var (
 	}
 )
 
-// SuggestsLogin reports whether a field's name has a word that logins often have.
-func SuggestsLogin(name string) bool {
+// suggestsLogin reports whether a field's name has a word that logins often have.
+func suggestsLogin(name string) bool {
 	name = strings.ToLower(name)
 	return slices.ContainsFunc(loginParts, func(part string) bool { return strings.Contains(name, part) })
 }
@@ -80,7 +80,7 @@ func SuggestsLogin(name string) bool {
 func DescribesAttempt(name string) bool {
 	name = "-" + strings.ToLower(name) + "-"
 	hasWord := func(word string) bool { return strings.Contains(name, "-"+word+"-") }
-	return slices.ContainsFunc(attemptWords, hasWord) && !SuggestsLogin(strings.ReplaceAll(name, "-client-", "-"))
+	return slices.ContainsFunc(attemptWords, hasWord) && !suggestsLogin(strings.ReplaceAll(name, "-client-", "-"))
 }
 
 // MayNameCaller reports whether an app could take a login from a field. It errs towards yes.
@@ -116,7 +116,7 @@ func guardsForms(name string) bool { return strings.Contains(name, "srf") }
 
 // Logins encodes those fields of a [Caller] whose names suggest a login, which a client sends with its reads too.
 func Logins(header http.Header) []byte {
-	return callerFields(header, func(name string) bool { return SuggestsLogin(name) && !guardsForms(name) })
+	return callerFields(header, func(name string) bool { return suggestsLogin(name) && !guardsForms(name) })
 }
 
 func callerFields(header http.Header, counts func(name string) bool) (w wire.Writer) {

@@ -28,15 +28,3 @@ func flagWithPrefix(h http.Header, prefix string) (rest string, found bool) {
 	}
 	return "", false
 }
-
-// sentBy begins the name of a [Flag], which goes on with a [Request.Sender].
-const sentBy = "Driftwell-Sent-By-"
-
-// SetSender says that a read is from the same client as the others with that name, which nobody else can guess.
-func (r *Request) SetSender(name string) { Flag(sentBy + name).Set(r.Header) }
-
-// Sender returns what [Request.SetSender] was given, if anything.
-func (r *Request) Sender() string {
-	name, _ := flagWithPrefix(r.Header, sentBy)
-	return name
-}

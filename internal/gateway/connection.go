@@ -17,9 +17,8 @@ const paceInterval = 2 * time.Second
 type connection struct {
 	opened time.Time
 	// link is nil if the connection has no socket.
-	link   link
-	calls  channel
-	sender lastSender
+	link  link
+	calls channel
 }
 
 // link is the sending side of a socket.

@@ -156,7 +156,6 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 	}
 	v.coverTokenless(req, route)
 	v.dropForeignValidators(req)
-	v.nameSender(req)
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
 		// No token tells what the client's streams have shown it, but all of that is committed.
 		req.Need.Linearizable = true

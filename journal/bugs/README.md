@@ -7,6 +7,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 
 - [Containers escaped their node's CPU affinity](containers-escaped-taskset.md)
 - [Clients got each other's answers and passwords](clients-got-each-others-answers.md)
+- [Users who shared a password got each other's pages](users-who-shared-a-password-got-each-others-pages.md)
 - [An old disk voted on a former member's word](an-old-disk-voted-on-a-former-members-word.md)
 - [A clean restart on a slow network stopped a service](a-clean-restart-on-a-slow-network-stopped-a-service.md)
 - [A recovery waited for ever](a-recovery-waited-for-ever.md)

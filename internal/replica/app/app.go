@@ -2,7 +2,7 @@
 //
 // It has its own small client because net/http's resends a request that fails
 // on a reused connection, and nothing but a gateway may resend a write. Here a
-// write is sent at most once, and the error says whether it was.
+// request is sent at most once, and the error says whether it was.
 //
 // Its only goroutines send one request's body each, and end with that connection.
 package app

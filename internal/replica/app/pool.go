@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,39 +19,30 @@ const (
 	recheckAfter = time.Millisecond
 )
 
-func (c *client) get(sender string, timeout time.Duration) (*conn, error) {
-	for cn := c.takeIdle(sender); cn != nil; cn = c.takeIdle(sender) {
+func (c *client) get(timeout time.Duration) (*conn, error) {
+	for cn := c.takeIdle(); cn != nil; cn = c.takeIdle() {
 		if cn.isFresh() {
 			return cn, nil
 		}
-		c.closeUnused(cn)
-	}
-	cn := &conn{sender: sender}
-	if served := c.watchNew(); served != nil {
-		cn.served.Store(&served)
+		_ = cn.Close()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	raw, err := c.dial(ctx)
 	if err != nil {
-		cn.noteServed()
 		return nil, err
 	}
 	if tcp, ok := raw.(*net.TCPConn); ok {
 		raw = socket.New(tcp)
 	}
-	if sender != "" {
-		c.lending.open.Add(1)
-		cn.lent.Store(&c.lending)
-	}
-	cn.socket, cn.idleSince = raw, time.Now()
+	cn := &conn{socket: raw, idleSince: time.Now()}
 	cn.r, cn.w = readers.Get().(*bufio.Reader), writers.Get().(*bufio.Writer)
 	cn.r.Reset(&cn.limit) // which drops all that the last connection left in it
 	cn.w.Reset(&cn.timeLimit)
 	return cn, nil
 }
 
-// Without keep_alive most requests have a connection of their own, whose buffers would be much of their garbage.
+// Without keep_alive each request has a connection of its own, whose buffers would be much of its garbage.
 var (
 	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 	writers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
@@ -78,44 +68,28 @@ func (cn *conn) acknowledge() {
 	}
 }
 
-// closeUnused closes a connection that was idle, and notes whether the app has written to it since.
-func (c *client) closeUnused(cn *conn) {
-	if tcp, ok := cn.socket.(*socket.Conn); ok && cn.sender != "" && !tcp.Silent() {
-		if n, _ := tcp.Read(make([]byte, 1)); n > 0 {
-			c.lending.isUnfit.Store(true)
-		}
-	}
-	_ = cn.Close()
-}
-
-func (c *client) takeIdle(sender string) *conn {
-	if !c.keepAlive && sender == "" {
-		return nil
-	}
+func (c *client) takeIdle() *conn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i, cn := range slices.Backward(c.idle) {
-		if cn.sender == sender {
-			c.idle = slices.Delete(c.idle, i, i+1)
-			return cn
-		}
+	if len(c.idle) == 0 {
+		return nil
 	}
-	return nil
+	cn := c.idle[len(c.idle)-1]
+	c.idle = c.idle[:len(c.idle)-1]
+	return cn
 }
 
+// put keeps a connection only if the spec vouches for the server. Nothing in two requests shows that they are one
+// client's: see journal/one-clients-connection.md.
 func (c *client) put(cn *conn) {
-	if !c.keepAlive && cn.sender == "" {
+	if !c.keepAlive {
 		cn.retire()
 		return
 	}
-	if cn.sender != "" {
-		cn.acknowledge() // Any stray bytes that Nagle's algorithm holds back then come before the next look.
-	}
-	cn.noteServed()
 	cn.idleSince, cn.isUsed = time.Now(), true
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed || len(c.idle) >= maxIdleConns || !c.keepAlive && !c.lending.isOn() {
+	if c.closed || len(c.idle) >= maxIdleConns {
 		_ = cn.Close()
 		return
 	}
@@ -132,7 +106,7 @@ func (c *client) sweep() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.idle) > 0 && time.Since(c.idle[0].idleSince) >= maxIdle {
-		c.closeUnused(c.idle[0])
+		_ = c.idle[0].Close()
 		c.idle = c.idle[1:]
 	}
 	c.sweeping = len(c.idle) > 0
@@ -141,18 +115,11 @@ func (c *client) sweep() {
 	}
 }
 
-func (c *client) closeIdle() {
+func (c *client) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, cn := range c.idle {
 		_ = cn.Close()
 	}
-	c.idle = nil
-}
-
-func (c *client) close() {
-	c.mu.Lock()
-	c.closed = true
-	c.mu.Unlock()
-	c.closeIdle()
+	c.idle, c.closed = nil, true
 }

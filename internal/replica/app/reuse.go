@@ -10,7 +10,7 @@ import (
 
 // Ordinary servers send a body after HEAD or 204, and take a body that they have not read for the next request.
 // On a connection that clients share, either gives one of them what was another's, and neither can be seen in time.
-// So a connection carries one request, or one client's reads, unless the spec's keep_alive vouches for the server.
+// So a connection carries one request, unless the spec's keep_alive vouches for the server.
 
 // announcesClose reports whether to tell the app that no request follows this one. That keeps a body from
 // being run as a request, which would pass by the spec's routes. It is not said without need, since some
@@ -47,7 +47,7 @@ func mayHoldBareRequest(upper []byte) bool {
 
 var commonMethods = []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
 
-// mayReuse reports whether another request may follow a whole exchange on its connection.
+// mayReuse reports whether a whole exchange leaves its connection fit for another request.
 func mayReuse(req *exchange.Request, answer *exchange.Answer) bool {
 	if req.Upgrades() { // Many servers stop reading HTTP at an upgrade, even if they refuse it.
 		return false
