@@ -72,17 +72,17 @@ func (v *writeGate) shutFor() time.Duration {
 	return v.total
 }
 
-// limitDirtyPages applies a limit to the mount at dir. It sends the mount no request.
+// limitDirtyPages applies a limit to a mount, given its [writebackSettings]. It sends the mount no request.
 //
 // Before Linux 6.2 the limit is a whole percentage of the machine's, and at least one.
 // On a large machine that is more than maxDirtyBytes, which gives an error.
-func limitDirtyPages(dir string, bytes int) error {
-	settings, err := writebackSettings(dir)
-	if err != nil {
-		return err
-	}
+func limitDirtyPages(settings string, bytes int) error {
 	if _, err := os.Stat(settings + "max_bytes"); err == nil {
-		return os.WriteFile(settings+"max_bytes", []byte(strconv.Itoa(bytes)), 0)
+		err = os.WriteFile(settings+"max_bytes", []byte(strconv.Itoa(bytes)), 0)
+		if errors.Is(err, unix.EINVAL) { // The machine's own limit is lower. An earlier one of the mount's must not stay.
+			return os.WriteFile(settings+"max_ratio", []byte("100"), 0)
+		}
+		return err
 	}
 	machineBytes, err := machineDirtyBytes()
 	if err != nil {

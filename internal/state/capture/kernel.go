@@ -18,6 +18,6 @@ func CheckKernel() error { return fusetrial.With(neededCapabilities, func(int) e
 // CheckDirtyLimit reports why the kernel may keep more of an app's writing than [UsualOverdraftBytes] allows for.
 func CheckDirtyLimit() error {
 	return fusetrial.With(0, func(root int) error {
-		return limitDirtyPages(fmt.Sprintf("/proc/self/fd/%d", root), maxDirtyBytes)
+		return new(pacing).begin(fmt.Sprintf("/proc/self/fd/%d", root))
 	})
 }

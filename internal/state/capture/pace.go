@@ -7,9 +7,21 @@ const maxHalvings = 5
 
 // pacing is how far [Mount.Pace] has lowered maxDirtyBytes.
 type pacing struct {
+	// settings is the mount's [writebackSettings]. Once someone has detached it, its directory leads to the node's disk.
+	settings string
 	halvings atomic.Int32
 	// wasHeld says that there has been a [Mount.Hold] since the last cut.
 	wasHeld atomic.Bool
+}
+
+// begin sets the usual limit on a new mount.
+func (p *pacing) begin(dir string) error {
+	settings, err := writebackSettings(dir)
+	if err != nil {
+		return err
+	}
+	p.settings = settings
+	return limitDirtyPages(settings, maxDirtyBytes)
 }
 
 // Pace limits what the app can write ahead of a cut to about that much. Zero lifts the limit. Calls must not overlap.
@@ -18,8 +30,9 @@ func (m *Mount) Pace(allowanceBytes int64) {
 	for allowanceBytes > 0 && halvings < maxHalvings && maxDirtyBytes>>halvings > allowanceBytes {
 		halvings++
 	}
-	if m.pacing.halvings.Swap(halvings) != halvings {
-		_ = limitDirtyPages(m.dir, maxDirtyBytes>>halvings) // see CheckDirtyLimit
+	isOurs := m.pacing.settings != "" && m.fs.err() == nil // A later mount may get the number of one that has ended.
+	if m.pacing.halvings.Swap(halvings) != halvings && isOurs {
+		_ = limitDirtyPages(m.pacing.settings, maxDirtyBytes>>halvings) // see CheckDirtyLimit
 	}
 }
 
