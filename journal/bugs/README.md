@@ -811,6 +811,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A deleted instance's copy was public, and had its service's secrets](a-deleted-instances-copy-was-public.md)
 - [A deletion's advice named the wrong server](a-deletions-advice-named-the-wrong-server.md)
 - [In mid-upgrade, a reboot of all voters needs even one whose disk is full (open)](a-reboot-in-mid-upgrade-needs-a-full-voter.md)
+- [Pacing could slow the node's own disk](pacing-could-slow-the-nodes-disk.md)
+- [Blocks that a truncation had taken made every sweep urgent](truncated-blocks-made-every-sweep-urgent.md)
 - [A resumed download mixed two responses](a-resumed-download-mixed-two-responses.md)
 - [`check` recommended live readers for an app that caches](check-recommended-live-readers-for-a-cache.md)
 - [An app's timer hid a read that writes from `check`](a-timer-hid-a-read-that-writes.md)

@@ -53,6 +53,11 @@ func (f *loggedFile) confirm(offset int64, length int) {
 	}
 }
 
+// forgetBeyond drops the blocks that a truncation has taken, since no writeback will confirm them.
+func (f *loggedFile) forgetBeyond(size int64) {
+	maps.DeleteFunc(f.unconfirmed, func(n int64, _ unconfirmedBlock) bool { return n*volume.BlockSize >= size })
+}
+
 // mayExcuse reports whether the view has every call that can have gone into a writeback of a file, so that one which
 // differs must be the older. A call that is running may end opaque, and have written anywhere.
 func (l *writeLog) mayExcuse(f *loggedFile) bool {
@@ -84,7 +89,7 @@ func (l *writeLog) audit(age time.Duration) {
 	l.with(func() {
 		for inode, f := range l.files {
 			attr, _ := l.fs.view.GetAttr(inode) // A file that is gone has no blocks.
-			maps.DeleteFunc(f.unconfirmed, func(n int64, _ unconfirmedBlock) bool { return n*volume.BlockSize >= attr.Size })
+			f.forgetBeyond(attr.Size)
 			for _, block := range f.unconfirmed {
 				if time.Since(block.writtenAt) >= age {
 					l.sendBack(f)

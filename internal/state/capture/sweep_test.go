@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -33,5 +34,16 @@ func TestPromptCutsSweepAFileOnlyOnceMuchIsDirtyAndItIsAtRest(t *testing.T) {
 	}
 	if n := sweptBlocks(urgentBlocks+100, false); n < urgentBlocks/urgentSweepSteps {
 		t.Errorf("only %d blocks were swept", n)
+	}
+}
+
+// Such blocks would make every sweep urgent, and keep it from the files that are dirty.
+func TestBlocksThatATruncationHasTakenDoNotCountAsDirty(t *testing.T) {
+	t.Parallel()
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p.must(call{Op: "write", Text: strings.Repeat("x", 8*volume.BlockSize)})
+	p.must(call{Op: "ftruncate", Len: volume.BlockSize + 1})
+	if dirty := p.fs.log.countDirty(); dirty > 2 && p.Stats().Fallbacks == 0 {
+		t.Errorf("a file of 2 blocks has %d that are dirty", dirty)
 	}
 }
