@@ -110,7 +110,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		service.report("cuts_total", float64(member.Cuts), "Cuts that this primary took.")
 		service.report("streams", float64(member.Streams), "Streams that are open at the primary.")
 		service.report("connections", float64(member.Connections), "Connections that are open to the primary's ports.")
-		service.report("unquiet_cuts_total", float64(member.UnquietCuts), "Cuts that were taken while a write was running.")
+		service.report("unquiet_cuts_total", float64(member.UnquietCuts), "Cuts that did not wait for the running writes.")
 		service.report("written_bytes_total", float64(member.BytesWritten), "The app's changed blocks, summed over this primary's cuts.")
 		service.report("shipped_bytes_total", float64(member.BytesShipped), "Bytes that those writes became in the log.")
 		service.report("reader_starts_total", float64(member.Reader.Starts), "Containers that this node started to answer reads.")
