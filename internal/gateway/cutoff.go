@@ -8,8 +8,8 @@ import "time"
 const (
 	// scoutFor is how long such a request looks. It allows for a link that has just healed, and for several detours.
 	scoutFor = 2 * time.Second
-	// An outage is forgotten if no request has met it for forgottenAfter.
-	forgottenAfter = time.Minute
+	// An outage is forgotten if no request has met it for forgottenAfter, since it may have ended and another begun.
+	forgottenAfter = 5 * time.Second
 )
 
 // cutOff is what a route knows of a time in which it cannot reach the primary. The zero value is no such time.

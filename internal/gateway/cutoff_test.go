@@ -57,3 +57,20 @@ func TestAGatewayThatHasLongBeenCutOffRefusesAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// As in a rolling restart, seen by a gateway that has no other requests.
+func TestTwoShortOutagesAreNotTakenForOneLongOne(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.down["a"] = true
+		w.set("b", electing("b", time.Now().Add(3*time.Second)))
+		w.set("c", refusing(exchange.NoQuorum))
+		expect(t, w.do(request(http.MethodPost, "/", "")), http.StatusOK, "")
+
+		<-time.After(DefaultDeadline + 10*time.Second)
+		w.set("a", refusing(exchange.NoQuorum))
+		time.AfterFunc(3*time.Second, func() { w.set("c", primaryAt("c", 3)) })
+		w.locked(func() { w.down["a"], w.down["b"] = false, true })
+		expect(t, w.do(request(http.MethodPost, "/", "")), http.StatusOK, "")
+	})
+}

@@ -40,7 +40,7 @@ type gauge struct {
 func (g *gauge) outcomeOf(o outcome, allowance time.Duration) window.Outcome {
 	outcome := window.Outcome{
 		Fate: window.Answered, Took: o.took, Queue: min(max(o.answer.Timing.Queue-allowance, 0), o.took),
-		IsUnderPressure: o.answer.Pressure >= highPressure,
+		App: o.answer.Timing.App, IsUnderPressure: o.answer.Pressure >= highPressure,
 	}
 	if o.target.node != g.cfg.Self {
 		outcome.Trip = g.cfg.Peers.RTT(o.target.node)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -173,4 +174,49 @@ func TestAFewClientsThatLeaveDoNotKeepAnOverloadGoing(t *testing.T) {
 			t.Errorf("30 s after the storm, %d of 1000 requests were refused", refusals.Load())
 		}
 	})
+}
+
+func TestLongPollsInAnIdleAppAreNoQueue(t *testing.T) {
+	mostlyPolls := []string{"/10ms", "/3s", "/8s", "/4s", "/7s", "/2s", "/9s", "/3s", "/6s", "/4s"}
+	onlyLater := append(slices.Repeat([]string{"/10ms"}, 600), slices.Repeat(mostlyPolls, 240)...)
+	for name, c := range map[string]struct {
+		paths    []string
+		patience time.Duration
+		pressure exchange.Pressure
+	}{
+		"half are left":                {slices.Repeat(mostlyPolls, 300), 5 * time.Second, 0},
+		"all are left, late":           {slices.Repeat([]string{"/1h"}, 3600), 10 * time.Second, 0},
+		"another service uses the CPU": {onlyLater, time.Minute, highPressure},
+	} {
+		testkit.Bubble(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				wait := testkit.Must(time.ParseDuration(req.URI[1:]))
+				if !notify.Sleep(ctx, wait) {
+					return nil, ctx.Err()
+				}
+				answer, err := primaryAt("a", 1)(ctx, req)
+				answer.Timing.App, answer.Pressure = wait, c.pressure
+				return answer, err
+			})
+			var clients sync.WaitGroup
+			var refusals atomic.Int64
+			for i, path := range c.paths {
+				clients.Go(func() {
+					client, leave := context.WithTimeout(t.Context(), c.patience)
+					defer leave()
+					r := request(http.MethodGet, path, "").WithContext(client)
+					r.RemoteAddr = fmt.Sprintf("192.0.2.%d:1234", i%250)
+					if w.do(r).Header.Get(headerError) == string(exchange.Overloaded) {
+						refusals.Add(1)
+					}
+				})
+				<-time.After(5 * ms)
+			}
+			clients.Wait()
+			if refusals.Load() > 0 {
+				t.Errorf("%s: %d requests were refused", name, refusals.Load())
+			}
+		})
+	}
 }

@@ -272,3 +272,35 @@ func postFrom(address, path string) *http.Request {
 	r.RemoteAddr = address + ":1234"
 	return r
 }
+
+// The app can do four times what it is asked, but for its first one and a half seconds only two fifths.
+func TestAnOutagesBacklogIsNotRefusedBecauseTheAppBeginsCold(t *testing.T) {
+	for _, outage := range []time.Duration{2 * time.Second, 4500 * ms} {
+		testkit.Bubble(t, func(t *testing.T) {
+			c, downAt := newCrowd(t), time.Now().Add(4*time.Second)
+			upAt, idleAt := downAt.Add(outage), time.Now()
+			c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				arrived := time.Now()
+				if arrived.After(downAt) && arrived.Before(upAt) {
+					<-time.After(min(time.Until(upAt), req.MaxWait))
+					return nil, &exchange.Refused{Code: exchange.Starting}
+				}
+				var queue time.Duration
+				c.locked(func() {
+					queue = max(time.Until(idleAt), 0) + 1250*time.Microsecond
+					if age := arrived.Add(queue).Sub(upAt); age > 0 && age < 1500*ms {
+						queue += 11250 * time.Microsecond
+					}
+					idleAt = arrived.Add(queue)
+				})
+				<-time.After(queue + 10*ms)
+				answer, err := primaryAt("a", 1)(ctx, req)
+				answer.Timing.Queue = queue
+				return answer, err
+			})
+			if sent, _, answered := c.offer(200, 8*time.Second+outage); answered < sent {
+				t.Errorf("after an outage of %v, %d of %d were answered", outage, answered, sent)
+			}
+		})
+	}
+}

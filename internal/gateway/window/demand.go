@@ -41,6 +41,8 @@ type demand struct {
 	hasProof    bool
 	// Until excusedUntil, the retries of an outage are expected.
 	excusedUntil time.Duration
+	// Until coldUntil, the service has only just come back, so its rate does not show how long a backlog will take.
+	coldUntil time.Duration
 	// excess is the work that has come beyond the best rate while the queue has not been shrinking.
 	excess  time.Duration
 	emptyAt time.Duration
@@ -100,6 +102,8 @@ func (d *demand) judge(now time.Duration, waiting int, presentRate float64) (t t
 	d.isTooHigh = d.isTooHigh && now-d.refusedAt < overAfter
 	if d.answers > 0 {
 		d.answeredFor += min(elapsed, provenAfter)
+	} else if waiting > 0 && !isDeserted {
+		d.coldUntil = now + failoverTime
 	}
 	d.perAnswer = float64(d.arrivals) / float64(max(d.answers, 1))
 	d.began, d.lastWaiting, d.lastRate = now, waiting, rate
@@ -114,7 +118,8 @@ func (d *demand) weigh(now time.Duration, offered, rate, workSeconds float64) {
 	if now >= d.excusedUntil && (d.hasProof || d.isImpatient && lasted >= failoverTime) {
 		d.excess = max(d.excess+time.Duration((offered/max(d.best, rate, 1)-demandSlack)*float64(period)), 0)
 	}
-	if d.excess >= risenBy || lasted >= longestBacklog || lasted >= provenAfter && workSeconds > mostWork.Seconds() {
+	isTooLong := lasted >= provenAfter && now >= d.coldUntil && workSeconds > mostWork.Seconds()
+	if d.excess >= risenBy || lasted >= longestBacklog || isTooLong {
 		d.isTooHigh, d.refusedAt, d.excess, d.emptyAt = true, now, 0, now
 	}
 }

@@ -57,6 +57,8 @@ type Outcome struct {
 	// Took is the time of its last attempt, of which Trip was the distance, and Queue a wait in a member's queue.
 	// The rest is its work: the app, the commit, and whatever else.
 	Took, Trip, Queue time.Duration
+	// App is the part of that work which was the app's.
+	App time.Duration
 	// IsUnderPressure says that the member's node or the gateway's is short of CPU.
 	IsUnderPressure bool
 	// IsCrowding says that the gateway's node is far behind, and that this window is among the cause.
@@ -137,6 +139,9 @@ func (l *limit) note(now time.Duration, o Outcome, inFlight int, isCalm bool) bo
 func (l *limit) noteAnswer(now time.Duration, o Outcome, inFlight int) time.Duration {
 	r, delay, own := &l.round, min(o.Queue, countedFor), min(o.Took-o.Queue, countedFor)
 	work := max(own-o.Trip, 1)
+	if o.App >= countedFor { // A long poll waits for news, and not in a queue.
+		work = max(min(o.Took-o.Queue-o.App, countedFor)-o.Trip, 1)
+	}
 	r.answers, r.inFlight = r.answers+1, r.inFlight+inFlight
 	r.own, r.work, r.delay = r.own+own, r.work+work, r.delay+delay
 	r.isUnderPressure = r.isUnderPressure || o.IsUnderPressure

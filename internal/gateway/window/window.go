@@ -33,6 +33,8 @@ const (
 	usualWait = 50 * time.Millisecond
 	// A request counts against the window for countedFor at most, so that long polls cannot fill it.
 	countedFor = time.Second
+	// A client that leaves after longestImpatience is likely to have been polling.
+	longestImpatience = 10 * time.Second
 	// After a member's refusal, nothing is sent until an answer shows that there is room, or for refusalPause.
 	refusalPause = 50 * time.Millisecond
 	// A window is lifted once it has not been needed for calmAfter, or nothing has shown an overload for silentAfter.
@@ -171,6 +173,9 @@ func (w *Window) Leave(now time.Duration, r *Request, o Outcome) {
 	}
 	r.stage = outside
 	w.inFlight--
+	if o.Fate == Abandoned && o.Took >= longestImpatience {
+		o.Fate = Failed
+	}
 	switch o.Fate {
 	case Answered:
 		w.demand.answers++

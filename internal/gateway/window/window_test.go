@@ -134,6 +134,20 @@ func TestAnAppOnACrowdedMachineIsRefusedNothing(t *testing.T) {
 	}
 }
 
+func TestALagOfASecondOnACrowdedMachineGetsNobodyRefused(t *testing.T) {
+	if testkit.KnownBug(t, "are refused") {
+		return
+	}
+	m := newModel(service{cpu: 2 * ms, workers: 1000, work: 10 * ms, trips: near[:1]}, 0)
+	m.isCrowded = true
+	m.offer(0.32, 5*time.Second)
+	m.work = time.Second
+	m.offer(0.32, 15*time.Second)
+	if len(m.refusedAfter) > 0 {
+		t.Errorf("%d are refused", len(m.refusedAfter))
+	}
+}
+
 // The server that it calls is slower. Some clients leave, but to send fewer requests would help none of them.
 func TestAnAppThatBecomesSlowerGoesOnServingThoseWhoWait(t *testing.T) {
 	for seed := range *seeds {
