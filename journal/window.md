@@ -97,7 +97,7 @@ With three gateways, or lags of up to 150 ms, it is unchanged. An overload of 1.
 
 ## A write that hangs
 
-It used to restart the app, so addresses were barred, and 110 lines guessed who was to blame. Now it gets `no-answer`, like a write whose connection the app drops. Three cases still restart the app (`replica/primary/hang.go`).
+It used to restart the app, so addresses were barred, and 110 lines guessed who was to blame. Now it gets `no-answer`, like a write whose connection the app drops. Four cases still restart the app (`replica/primary/hang.go`).
 
 - **Wrong guess: that `health` is enough.** An app whose writes all wait for one lock passes most health checks. So two writes that time out, with none succeeding meanwhile, count as a jam.
 - **Limiting one address to a restart in five minutes** broke the `hanging-app` scenario, whose clients share one. The limit now applies only while another address is using the service.

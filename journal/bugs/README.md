@@ -830,3 +830,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The mark of a failed release's writes was lost](the-mark-of-left-writes-was-lost.md)
 - [`init --compose` took a database for a job](a-database-was-taken-for-a-job.md)
 - [Random keys that recur were sent uncompressed](recurring-keys-were-sent-uncompressed.md)
+- [An app that went on after a hanging write could show half of it, or stay jammed](a-hanging-write-outlived-its-watch.md)
+- [The gateway refused requests with no overload](the-window-refused-with-no-overload.md)

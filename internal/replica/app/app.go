@@ -165,6 +165,7 @@ func (l Launcher) newClient(c *container.Container, port int, parsers *Parsers) 
 		stallsAtClose: parser.stallsAtClose,
 		keepAlive:     l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
 		requireFraming: l.Spec.RequireFraming, hasSidecars: len(l.Spec.Sidecars) > 0,
+		hasReaders: l.Spec.ReaderKind() != spec.ReadersNone,
 	}
 }
 

@@ -172,3 +172,51 @@ func TestAWriteThatIsGivenUpOnIsWatchedUntilTheAppLetsGo(t *testing.T) {
 	close(finish)
 	testkit.Await(t, "the app has let go", func() bool { return notify.Closed(abandoned.Left) })
 }
+
+// Like nginx and Node, this server closes a connection as soon as its client has, and the work goes on.
+func TestAServerThatOnlyHangsUpInReturnHasNotLetGoOfAWrite(t *testing.T) {
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	c := serve(t, nil)
+	c.hasReaders, c.dial = true, func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	}
+	req := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true}
+	_, err := c.roundTrip(t.Context(), testkit.Must(c.connect(req, time.Minute)), req, time.Second/10, false)
+	server := testkit.Must(listener.Accept())
+	defer func() { _ = server.Close() }()
+	_ = server.SetReadDeadline(time.Now().Add(time.Second / 10))
+	if _, err := io.Copy(io.Discard, server); err == nil {
+		t.Fatal("the server was hung up on before it had answered")
+	}
+	abandoned, isWatched := errors.AsType[*AbandonedError](err)
+	if !isWatched || notify.Closed(abandoned.Left) {
+		t.Fatalf("the write seems over, with %v", err)
+	}
+
+	_ = server.SetReadDeadline(time.Time{})
+	_, _ = io.WriteString(server, ok)
+	_, _ = io.Copy(io.Discard, server)
+	_ = server.Close()
+	testkit.Await(t, "the app has let go", func() bool { return notify.Closed(abandoned.Left) })
+	if abandoned.IsKept {
+		t.Error("the write counts as kept")
+	}
+}
+
+func TestAWriteThatHangsAmidItsBodyCountsAsKept(t *testing.T) {
+	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()}))
+	testkit.Bubble(t, func(t *testing.T) {
+		a := pipedApp(spool, func(net.Conn) {})
+		a.client.hasReaders = true
+		_, err := a.OpenWrite(newWrite(2*maxInlineBytes, false), func() error { return nil })
+		abandoned, is := errors.AsType[*AbandonedError](err)
+		if !is {
+			t.Fatalf("the write seems over, with %v", err)
+		}
+		gaveUp := time.Now()
+		if <-abandoned.Left; !abandoned.IsKept || time.Since(gaveUp) != LongestWrite {
+			t.Errorf("it seems over after %v", time.Since(gaveUp))
+		}
+	})
+}

@@ -18,9 +18,11 @@ const (
 	// loneJamInterval is how often one client's writes can have the app restarted while others use it. That client may be
 	// a load balancer, whose users need the restart, or a stranger at a service to which nobody else is writing.
 	loneJamInterval = app.LongestWrite
+	// manyHangs in one run are a jam though other writes succeed, since those may not need the lock.
+	manyHangs = 8
 )
 
-// jams notices an app that passes its health check and finishes no write, as when they all wait for one lock.
+// jams notices an app that passes its health check while its writes wait for a lock that is never released.
 // The zero value is ready, and safe for concurrent use.
 type jams struct {
 	mu sync.Mutex
@@ -28,6 +30,13 @@ type jams struct {
 	last hang
 	// loneFrom is when one client's writes may next count as a jam.
 	loneFrom time.Duration
+
+	// hangs counts those of first's run. isOneClients says that all are from its client.
+	first        hang
+	hangs        int
+	isOneClients bool
+	// manyFrom is when they may next count as a jam.
+	manyFrom time.Duration
 }
 
 // hang is a write that has run out of time in a run which had served so many.
@@ -37,10 +46,27 @@ type hang struct {
 	client string
 }
 
-// isJammed reports whether the app has finished no write since it was given this one, or the last that hung.
+// isJammed takes a write that hangs. hasOthers says that another client has used the service since it began.
 func (j *jams) isJammed(now time.Duration, h hang, hasOthers bool) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	return j.areMany(now, h, hasOthers) || j.finishesNone(now, h, hasOthers)
+}
+
+func (j *jams) areMany(now time.Duration, h hang, hasOthers bool) bool {
+	if j.first.run != h.run {
+		j.first, j.hangs, j.isOneClients = h, 0, true
+	}
+	j.hangs, j.isOneClients = j.hangs+1, j.isOneClients && h.client == j.first.client
+	if j.hangs < manyHangs || j.isOneClients && hasOthers || now < j.manyFrom {
+		return false
+	}
+	j.manyFrom = now + loneJamInterval
+	return true
+}
+
+// finishesNone reports whether the app has finished no write since it was given this one, or the last that hung.
+func (j *jams) finishesNone(now time.Duration, h hang, hasOthers bool) bool {
 	if h.run.served.Load() != h.served {
 		return false
 	}

@@ -123,3 +123,43 @@ func TestReadersAreShownNothingUntilAnAppThatKeepsAWriteIsDead(t *testing.T) {
 		}
 	})
 }
+
+// Bookings wait for a lock, and logins do not need it. One address with no other beside it may be a load balancer.
+func TestAnAppIsRestartedIfSomeOfItsWritesAreJammed(t *testing.T) {
+	for _, clients := range [][]string{{customer, stranger}, {customer}} {
+		withRig(t, func(r *rig) {
+			book := func(writes int) {
+				for i := range writes {
+					time.AfterFunc(time.Second, func() { r.postFrom(customer, "/") })
+					r.postFrom(clients[i%len(clients)], "/hang")
+				}
+			}
+			book(manyHangs - 1)
+			r.expectRestarts(1, 0)
+			book(1)
+			r.expectRestarts(1, 1)
+			book(manyHangs) // That takes less than loneJamInterval.
+			r.expectRestarts(1, 1)
+		})
+	}
+}
+
+func TestAStreamOfOneClientsHangingWritesCostsOthersNothing(t *testing.T) {
+	withRig(t, func(r *rig) {
+		defer func() { r.primary.Stop(); <-time.After(time.Minute) }()
+		r.expectService(5 * time.Second) // The app is no longer new.
+		go func() {
+			for i := range 400 {
+				r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/hang", fmt.Sprint("hang ", i))
+				<-time.After(time.Second / 10)
+			}
+		}()
+		for began := time.Now(); time.Since(began) < 80*time.Second; <-time.After(time.Second) {
+			sent := time.Now()
+			if c := r.postFrom(customer, "/"); c.err != nil || time.Since(sent) > 2*time.Second {
+				t.Fatalf("after %v a write took %v, and got %v", sent.Sub(began), time.Since(sent), c.err)
+			}
+		}
+		r.expectRestarts(1, 0)
+	})
+}
