@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -77,6 +78,25 @@ func TestEveryChangeByAReaderIsFound(t *testing.T) {
 			f.wantTampering(test.want)
 		})
 	}
+}
+
+// A reader's write dirties no page, so until the server has noted it, only the file's lock shows it.
+func TestAFileIsNotAtRestWhileAReadersWriteIsOnItsWay(t *testing.T) {
+	programs := withLog(t, Options{}).WriteLog()
+	_, f := startWithFile(t)
+	f.must(create(0, "d/f"))
+	fd := testkit.Must(syscall.Open(f.dir+"/d/f", syscall.O_RDONLY|syscall.O_CLOEXEC, 0))
+	defer func() { check(t, syscall.Close(fd)) }()
+	isAtRest := programs.RestOf(fd)
+	if !isAtRest() {
+		t.Skip("this kernel's files are never known to be at rest")
+	}
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	f.fs.tampering.mu.Lock()
+	defer f.fs.tampering.mu.Unlock()
+	writing.Go(func() { f.try(call{Op: "write", Text: "x"}) })
+	testkit.Await(t, "the file is not at rest", func() bool { return !isAtRest() })
 }
 
 func TestTruncatingAnEmptyFileChangesNotEvenItsTime(t *testing.T) {
