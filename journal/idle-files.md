@@ -29,7 +29,8 @@ while some mount of the node has had 32 files to visit, so a plain database neve
   counts is the earlier one, for the file's times. The kernel skips that within one tick, which is why a file rests only after 30 ms.
 - A logged file has dirty pages that no pass flushes. It must leave the log before it can rest, and a database's main file
   is idle between two checkpoints. So that happens only among many logged files.
-- A pass lists locks after its instant, and relies on its flush to show that nothing changed meanwhile. So it looks at the flags again when it ends.
+- A pass lists locks after its instant, and relies on its flush to show that nothing changed meanwhile. So it looks at the flags again when it ends,
+  and compares the times of what has woken ([why not more](bugs/a-neighbours-files-froze-an-idle-app.md)).
 
 **What is left of the proof's gap.** The kernel sets a file's mtime a few instructions before it passes the tracepoint. Another
 thread could see that mtime, and a cut lack it. No byte has changed by then, and the next cut has it.

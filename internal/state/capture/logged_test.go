@@ -89,6 +89,11 @@ func (p *primary) becomeLogged() {
 func (p *primary) commitAndCompare() {
 	p.t.Helper()
 	p.commit()
+	p.compareCommitted()
+}
+
+func (p *primary) compareCommitted() {
+	p.t.Helper()
 	view := p.volume.View()
 	defer view.Close()
 	committed := committedTree(p.t, p.volume)

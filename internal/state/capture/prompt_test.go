@@ -66,15 +66,26 @@ func TestASmallDisposableFileIsCopiedInOnePassAndALargeOneIsFlushed(t *testing.T
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"shm"}})
 	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
 	p.commit()
+	sizeBefore := int64(len("old"))
 	for _, size := range []int64{100, 9000, flusher.MaxCopyBytes, flusher.MaxCopyBytes + 1, flusher.MaxCopyBytes + 2} {
-		before := p.Stats().Passes
-		p.must(call{Op: "store", Slot: 1, Text: fmt.Sprint(size % 1000)})
-		p.must(call{Op: "write", Slot: 1, Offset: size - 1, Text: "!"})
 		small := size <= flusher.MaxCopyBytes
-		p.commitAndCompare()
-		if small && p.Stats().Passes-before != 1 {
-			t.Errorf("with %d bytes the cut took %d passes", size, p.Stats().Passes-before)
-		}
+		// A flush always brings writeback. The kernel sends some by itself only now and then, for the machine's sake.
+		eventually(t, "a small file is cut with no writeback", func() bool {
+			p.must(call{Op: "ftruncate", Slot: 1, Len: sizeBefore}, call{Op: "store", Slot: 1, Text: "old"})
+			p.commit()
+			before := p.Stats()
+			p.must(call{Op: "store", Slot: 1, Text: fmt.Sprint(size % 1000)})
+			p.must(call{Op: "write", Slot: 1, Offset: size - 1, Text: "!"})
+			p.commit()
+			after := p.Stats()
+			p.compareCommitted()
+			wroteBack := after.Changes != before.Changes
+			if small && !wroteBack && after.Passes-before.Passes != 1 {
+				t.Errorf("with %d bytes the cut took %d passes", size, after.Passes-before.Passes)
+			}
+			return !small || !wroteBack
+		})
+		sizeBefore = size
 		// Passes would not show this, since the kernel may write the file back before the cut asks.
 		if (len(p.copied) > 0) != small {
 			t.Errorf("with %d bytes the cut copied %d files", size, len(p.copied))

@@ -71,10 +71,9 @@ func (m *Mount) restFiles(began time.Time) {
 		}
 		return
 	}
-	// The locks and the copies of a pass are true of its instant only if no file has changed meanwhile.
-	if nodes.wakeDirtied() {
-		m.fs.changes.Add(1)
-	}
+	// The locks and the copies of a pass are true of its instant only if no file has changed meanwhile. A stranger's file
+	// can wake one too, so it is left to [Mount.compareTimes] to tell.
+	nodes.wakeDirtied()
 	idleLogged := map[volume.Inode]time.Duration{}
 	for _, f := range m.tracked {
 		inode := volume.Inode(f.Node)
@@ -115,19 +114,17 @@ func (t *nodeTable) restIfIdle(inode volume.Inode, began time.Time, flushed bool
 	return idle
 }
 
-// wakeDirtied wakes the files that the kernel has reported, and says whether any was resting.
-func (t *nodeTable) wakeDirtied() (some bool) {
+// wakeDirtied wakes the files that the kernel has reported.
+func (t *nodeTable) wakeDirtied() {
 	watch := t.watch.Load()
 	if watch == nil {
-		return false
+		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, inode := range watch.Take() {
-		some = some || t.resting[volume.Inode(inode)]
 		t.update(volume.Inode(inode), func(n *node) { t.endRest(volume.Inode(inode), n) })
 	}
-	return some
 }
 
 // wake must come before a request changes a file, since the kernel can then move its times and report nothing.

@@ -1,10 +1,12 @@
 package capture
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,9 +30,19 @@ func (p *primary) countFlushed() int {
 // awaitRest takes cuts until they flush no file.
 func (p *primary) awaitRest() {
 	p.t.Helper()
-	eventually(p.t, "every file rests", func() bool {
+	p.awaitFlushed(0)
+}
+
+// awaitFlushed takes cuts until they visit at most some files. It gives up on a few more, since a file never rests
+// while it shares a flag with a busy one of another process's.
+func (p *primary) awaitFlushed(most int) {
+	p.t.Helper()
+	const patience, unlucky = 2 * time.Second, 2
+	began := time.Now()
+	eventually(p.t, "idle files rest", func() bool {
 		p.commit()
-		return p.countFlushed() == 0
+		flushed := p.countFlushed()
+		return flushed <= most || flushed <= most+unlucky && time.Since(began) > patience
 	})
 }
 
@@ -42,6 +54,8 @@ func TestACutVisitsOnlyTheOpenFilesThatHaveChanged(t *testing.T) {
 		"an append":          {{Op: "write", Offset: 9000, Text: "new"}},
 		"a store":            {{Op: "store", Offset: 4100, Text: "new"}},
 		"a read and a store": {{Op: "load", Len: 4}, {Op: "store", Text: "new"}},
+		"a queued write":     {{Op: "io_submit", Text: "new"}},
+		"a splice":           {{Op: "sendfile", Len: 300}},
 		"a truncation":       {{Op: "ftruncate", Len: 8000}},
 		"a hole":             {{Op: "fallocate", Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, Len: 99}},
 		"a failed write":     {{Op: "writeUnreadable"}},
@@ -121,6 +135,61 @@ func TestCutsOfFilesThatWakeAreCrashStates(t *testing.T) {
 	}
 }
 
+// Any file of the machine may share a flag with one that rests.
+func TestFilesThatWakeForNothingCostACutNoPass(t *testing.T) {
+	const files = 1000
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	for i := range files {
+		p.must(create(i, fmt.Sprint(i)))
+	}
+	p.awaitFlushed(files / 2)
+	var neighbour sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer neighbour.Wait()
+	defer stop()
+	neighbour.Go(func() {
+		for i := 0; i < 20_000 && ctx.Err() == nil; i++ {
+			var pipe [2]int
+			if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err == nil {
+				_, _, _ = unix.Futimes(pipe[0], nil), unix.Close(pipe[0]), unix.Close(pipe[1])
+			}
+		}
+		stop()
+	})
+	before := p.Stats()
+	for ctx.Err() == nil {
+		p.commit()
+	}
+	if after := p.Stats(); after.Passes-before.Passes != after.Cuts-before.Cuts {
+		t.Errorf("an idle mount went from\n%+v to\n%+v", before, after)
+	}
+}
+
+// A pass lists locks after its instant, so it must not be the last if the app has written since.
+func TestAPassIsNotEmptyIfAFileThatRestedHasChangedSinceItsListing(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.keepManyOpen(manyFiles)
+	for name, calls := range map[string][]call{
+		"a write":          {{Op: "write", Slot: 1, Text: "new"}},
+		"a store":          {{Op: "store", Slot: 2, Text: "new"}},
+		"a write, an open": {{Op: "write", Slot: 3, Text: "new"}, {Op: "open", Slot: -1, Path: "3", Flags: os.O_RDWR}},
+	} {
+		p.awaitRest()
+		p.flushMu.Lock()
+		changes := p.fs.changes.Load()
+		for _, c := range calls {
+			p.try(c)
+		}
+		p.restFiles(time.Time{})
+		same, err := p.compareTimes(nil)
+		p.flushMu.Unlock()
+		if err != nil || same && p.fs.changes.Load() == changes {
+			t.Errorf("%s is not noticed: %v", name, err)
+		}
+	}
+}
+
 func TestAWriteToAFileThatRestsIsFoundWithNoCut(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
@@ -161,10 +230,7 @@ func TestOnlyTheLoggedFilesThatWereWrittenLastStayInPasses(t *testing.T) {
 				p.commit()
 			}
 		}
-		eventually(t, "few files are visited", func() bool {
-			p.commit()
-			return p.countFlushed() <= manyFiles
-		})
+		p.awaitFlushed(manyFiles)
 	}
 	p.commitAndCompare()
 	if stats := p.Stats(); stats.LoggedCalls < files || stats.LogDifferences > 0 {
@@ -181,7 +247,7 @@ func BenchmarkManyStores(b *testing.B) {
 			for i := range files {
 				p.must(create(i, fmt.Sprint(i)))
 			}
-			p.awaitRest()
+			p.awaitFlushed(files / 100)
 			for seed := uint64(0); b.Loop(); seed++ {
 				p.must(call{Op: "write", Slot: r.IntN(files), Len: 4096, Seed: seed})
 				p.commit()
