@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -79,5 +80,43 @@ func TestAFileWithNoNameIsReplicatedOnlyOnceItGetsOne(t *testing.T) {
 				t.Fatalf("%d bytes are left in use, and %v of block lists", used-empty, head.base.trieBytes)
 			}
 		}
+	})
+}
+
+func TestAWithheldFileOutlastsCheckpointsAndNothingElse(t *testing.T) {
+	forSeeds(t, 12, func(t *testing.T, rng *rand.Rand) {
+		d, options := crashdisk.New(rng.Uint64()), Options{MemoryBytes: pick[int64](rng, 1, 0)}
+		v, head := newHead(t, d, options)
+		ino, want := must(head.CreateUnnamed(RootInode, NewFile{}, 1)).Inode, make([]byte, 40*BlockSize)
+		check(head.Truncate(ino, int64(len(want)), 1))
+		for round := range 10 {
+			offset, data := rng.IntN(30*BlockSize), randomBytes(rng, 1+rng.IntN(9*BlockSize))
+			must(head.WriteAt(ino, data, int64(offset), 2))
+			copy(want[offset:], data)
+			writeFile(head, RootInode, fmt.Sprint(round), randomBytes(rng, 3*BlockSize))
+			commit(v, head)
+			must(v.Checkpoint())
+			must(v.ScrubDisk(1 << 30))
+			if !bytes.Equal(must(readFile(head, ino)), want) {
+				t.Fatalf("the file is wrong after %d checkpoints", round+1)
+			}
+		}
+		if rng.IntN(2) == 0 {
+			must(head.LinkUnnamed(ino, RootInode, "kept", 1))
+			commit(v, head)
+			must(v.Checkpoint())
+		}
+		committed := must(takePicture(head))
+		if rng.IntN(2) == 0 {
+			d.Crash()
+			v = must(Open(d, testDir, options))
+		} else {
+			head.Close()
+			v.Rollback()
+		}
+		expectCommitted(t, "with a new head", v, committed)
+		head = must(v.Head())
+		must(head.Audit(t.Context()))
+		expectSlots(t, v, head)
 	})
 }
