@@ -86,8 +86,10 @@ func (c *cluster) emptyDisk(m *machine, rng *rand.Rand) {
 	c.boot(m)
 }
 
-// faults each strike a machine, and have mended it when they return.
-var faults = map[string]func(*storm, *machine){
+// faultsByName each strike a machine, and have mended it when they return.
+type faultsByName map[string]func(*storm, *machine)
+
+var faults = faultsByName{
 	"power loss": func(s *storm, m *machine) {
 		s.powerOff(m)
 		s.pause(5 * time.Second)
@@ -156,6 +158,10 @@ func runStorm(t *testing.T, seed uint64) (counts map[string]int) {
 }
 
 func runStormOn(t *testing.T, seed uint64, declared spec.Spec) (counts map[string]int) {
+	return runStormOf(t, seed, declared, faults)
+}
+
+func runStormOf(t *testing.T, seed uint64, declared spec.Spec, faults faultsByName) map[string]int {
 	s := &storm{rng: rand.New(rand.NewPCG(seed, 0)), spec: declared}
 	s.cluster = newCluster(t, seed, 3+s.rng.IntN(2))
 	s.create(s.spec)
