@@ -20,7 +20,7 @@ are all commands, so each gives the app its `stop_grace` as before. A scheduled 
 | A tenant's app | Sleeps. Its memory is charged for, and counts towards a share past which the node stops one of the tenant's apps, perhaps one in use. |
 | An instance | Sleeps. There are thousands, and most are used once. |
 | An app with a connection open, in either direction | Sleeps. A stop closes the connection. A frozen app would keep a lock in somebody's database all night. |
-| A spec with `sleep` | Sleeps, as it always did. A stored spec cannot show whether its five minutes were given, so only a new deploy dozes. |
+| A spec without `doze` | Sleeps, as it always did. Dozing was the default at first, and [that lost what sleep had saved](bugs/a-dozing-app-had-not-saved.md). |
 
 **What it costs.** What an app saves only as it stops is now saved hours later, and a crash in between loses it. No promise covered that, but sleep used to hide it. The app's timers also fire late, all at once.
 

@@ -56,7 +56,6 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	if s.Peers.Gate().Allows(version.Layers) {
 		declared = declared.WithLayers()
 	}
-	declared.Dozes = declared.Dozes && s.Peers.Gate().Allows(version.Dozing)
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}

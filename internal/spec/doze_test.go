@@ -6,13 +6,14 @@ import (
 	"time"
 )
 
-func TestOnlyASpecWithoutSleepDozes(t *testing.T) {
+func TestAnAppDozesOnlyIfItsSpecSaysSo(t *testing.T) {
 	for _, c := range []struct {
 		text, mistake string
 		after         time.Duration
 		dozes         bool
 	}{
-		{text: "", after: 5 * time.Minute, dozes: true},
+		{text: "", after: 5 * time.Minute},
+		{text: "doze: 5m", after: 5 * time.Minute, dozes: true},
 		{text: "doze: 30s", after: 30 * time.Second, dozes: true},
 		{text: "sleep: 5m", after: 5 * time.Minute},
 		{text: "sleep: never"},

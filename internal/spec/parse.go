@@ -202,11 +202,11 @@ func (s *Spec) read(root value, isNew bool) {
 
 // readDoze leaves instances out, since there are many, and most are used only briefly.
 func (s *Spec) readDoze(given map[string]value) {
-	_, sleeps := given["sleep"]
-	s.Dozes = !sleeps && !s.HasInstances()
-	if doze, ok := given["doze"]; ok && sleeps {
+	doze, dozes := given["doze"]
+	s.Dozes = dozes
+	if _, sleeps := given["sleep"]; dozes && sleeps {
 		doze.failf("`doze` freezes an idle app, and `sleep` stops it; give only one")
-	} else if ok && !s.Dozes {
+	} else if dozes && s.HasInstances() {
 		doze.failf("instances do not doze; use `sleep`")
 	}
 }

@@ -55,7 +55,6 @@ func parse(t *testing.T, text string) spec.Spec {
 func TestDefaults(t *testing.T) {
 	want := spec.Default()
 	want.Name, want.Image, want.Port, want.State = "shop", "./shop.tar", 8080, spec.Paths{"/data"}
-	want.Dozes = true
 	for _, extra := range []string{"", "reads: []\nenv: {}\nscratch:\nlimits:\n"} {
 		if got := parse(t, minimal+extra); !reflect.DeepEqual(got, want) {
 			t.Errorf("with %q:\n got %+v\nwant %+v", extra, got, want)
