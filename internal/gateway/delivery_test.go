@@ -319,6 +319,24 @@ func TestSlowStartRaisesNoStorm(t *testing.T) {
 	})
 }
 
+func TestARequestThatAStartingPrimaryHoldsRarelyLooksElsewhere(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		ready := time.Now().Add(10 * time.Second)
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			time.Sleep(min(req.MaxWait, time.Until(ready)))
+			if time.Now().Before(ready) {
+				return nil, &exchange.Refused{Code: exchange.Starting}
+			}
+			return primaryAt("a", 1)(ctx, req)
+		})
+		answer := w.do(request("POST", "/", "body"))
+		if late := time.Since(ready); answer.StatusCode != 200 || late > 0 || w.lookups > 150 {
+			t.Errorf("status %d came %v after the start, and took %d looks", answer.StatusCode, late, w.lookups)
+		}
+	})
+}
+
 func TestLoneWriteAsksAllMembersAtOnce(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)

@@ -46,7 +46,10 @@ func (d *delivery) needsAnother() bool {
 
 // untilNextLook returns how long a request with attempts under way waits before it considers another.
 func (d *delivery) untilNextLook() time.Duration {
-	if !d.awaitsBalanced() {
+	if !d.awaitsBalanced() && d.route.isHeldByPrimary(d.choice) {
+		// There is nowhere else to go, and a crowd that looked often would take the CPU from the starts that it waits for.
+		return min(max(time.Since(d.start)/4, watchInterval), recheckInterval)
+	} else if !d.awaitsBalanced() {
 		return watchInterval
 	}
 	// A read that is slow by itself, such as a long poll, looks less and less often.

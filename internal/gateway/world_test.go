@@ -48,6 +48,7 @@ type world struct {
 	mu        sync.Mutex
 	svc       Service
 	lookupErr error
+	lookups   int
 	draining  bool
 	sites     map[id.Node]id.Site
 	rtt       map[id.Node]time.Duration
@@ -123,7 +124,7 @@ func (w *world) LookupAny(host string) (svc Service, err error) {
 	if host = spec.CanonicalHost(host); host != "shop" && !strings.HasPrefix(host, "shop.") {
 		return Service{}, ErrUnknownService
 	}
-	w.locked(func() { svc, err = w.svc, w.lookupErr })
+	w.locked(func() { svc, err, w.lookups = w.svc, w.lookupErr, w.lookups+1 })
 	return svc, err
 }
 
