@@ -36,6 +36,8 @@ const (
 	// A wake keeps its turn until its app is healthy, but for no more than wakePatience for each that is starting in
 	// such a place, up to longestWakeTurn. So slow apps pile up ever more slowly, and one that hangs stops nobody.
 	wakePatience, longestWakeTurn = time.Second, 4 * time.Second
+	// longestWakeWait leaves a wake that goes without a turn half of the time for which a gateway keeps its request.
+	longestWakeWait = 10 * time.Second
 )
 
 // wakeTurns has a crowd of sleeping services start no faster than the node can finish. See journal/storms.md.
@@ -50,9 +52,14 @@ func newWakeTurns(cpus int, meter fair.IdleMeter) *wakeTurns {
 	return &wakeTurns{pacer: fair.NewPacer(least, meter), least: int64(least)}
 }
 
-// enter waits for a turn. The caller must call started once the app is healthy or has failed.
+// enter waits a while for a turn. The caller must call started once the app is healthy or has failed.
 func (w *wakeTurns) enter(ctx context.Context, busyness func() int64) (started func()) {
+	ctx, cancel := context.WithTimeout(ctx, longestWakeWait)
+	defer cancel()
 	leave := sync.OnceFunc(w.pacer.Enter(ctx, busyness))
+	if ctx.Err() != nil { // It would still be given a place.
+		leave()
+	}
 	inEachPlace := (w.starting.Add(1) + w.least - 1) / w.least
 	lapse := time.AfterFunc(min(time.Duration(inEachPlace)*wakePatience, longestWakeTurn), leave)
 	return func() {

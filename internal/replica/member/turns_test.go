@@ -30,6 +30,22 @@ func TestOnABusyNodeWakesStartInTurnAndOneThatHangsStopsNobody(t *testing.T) {
 	})
 }
 
+func TestOnABusyNodeNoWakeWaitsUntilItsRequestIsRefused(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		turns, began := newWakeTurns(wakesShare, saturated), time.Now()
+		for busyness := range int64(20) { // Each is slow to start.
+			go func() {
+				defer turns.enter(t.Context(), func() int64 { return busyness })()
+				if waited := time.Since(began); waited > longestWakeWait {
+					t.Errorf("a wake waited %v", waited)
+				}
+				time.Sleep(time.Minute)
+			}()
+		}
+		time.Sleep(time.Hour)
+	})
+}
+
 func TestOnABusyNodeAServiceThatIsWantedRejoinsBeforeTheOthers(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		node := &Node{rejoinTurns: rejoinTurns{services: fair.NewPacer(1, saturated)}}
