@@ -49,7 +49,8 @@ func TestACallsBodyDecidesWhetherItIsARead(t *testing.T) {
 			if outdated != nil {
 				number = outdated.Release + 1
 			}
-			outdated = &exchange.Refused{Code: exchange.Outdated, Release: number, Spec: string(testkit.Must(json.Marshal(next)))}
+			encoded := string(testkit.Must(json.Marshal(next)))
+			outdated = &exchange.Refused{Code: exchange.Outdated, Release: number, Spec: encoded}
 		}
 		release("get", "list", "find")
 		expectWrite(false, "/rpc", "get")
