@@ -10,7 +10,7 @@ For Directus that word was false: its reader went on serving a collection that h
 ## The design
 
 A reader that is started afresh on committed files is what the service would be after a failover, which the app must survive anyway. It can be wrong in two ways: it lacks the primary's memory, and it may change its own files.
-`replica/auto/agreement` has the four rules by which its reply is used all the same, and [the manual](../docs/consistency.md#automatic-readers) says which of them check and which infer.
+`replica/auto/agreement` has the rules by which its reply is used all the same, and [the manual](../docs/consistency.md#automatic-readers) says which of them check and which infer.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
@@ -26,9 +26,12 @@ A reader that is started afresh on committed files is what the service would be 
 
 The alternatives in that table were reasoned about, and not built.
 
+**[A review](bugs/automatic-readers-trusted-too-much.md) then took out the rule for other IDs, and took `auto` out of what `init` writes.** The figures below are from before that.
+They need `readers: auto` added to `init`'s spec, and were not measured again. Each returns to one page, so none should rest on that rule, except that of Directus's unasked items, which no longer holds.
+
 ## What each step gained
 
-`make bench-pages`, whose `init` rows deploy only what `init` writes, with the app's own settings, manual placement and a copy added in Tokyo. Chromium is logged in, loads one page again and again, and rests 2 s between loads.
+`make bench-pages`, whose `init` rows deploy what `init` writes and `readers: auto`, with the app's own settings, manual placement and a copy added in Tokyo. Chromium is logged in, loads one page again and again, and rests 2 s between loads.
 The figures are medians of 3 or 5 loads, after 4 to learn from, in ms. All ran on four cores of a machine with a load of 100 to 200, one run each, so differences under 30% mean little.
 
 | Step | Page | Bare | Before | After |

@@ -834,3 +834,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An app that went on after a hanging write could show half of it, or stay jammed](a-hanging-write-outlived-its-watch.md)
 - [The gateway refused requests with no overload](the-window-refused-with-no-overload.md)
 - [A neighbour's files froze an idle app](a-neighbours-files-froze-an-idle-app.md)
+- [Automatic readers trusted too much](automatic-readers-trusted-too-much.md)

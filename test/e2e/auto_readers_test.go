@@ -122,16 +122,10 @@ func TestAutomaticReadersLeaveWhatIsInMemoryToThePrimary(t *testing.T) {
 	answer, _ := bob.at("london-1", "200", "POST /login/bob", "")
 	bob.login = answer.Body
 
-	// A stranger is served the rooms nearby, even one that nobody has asked for.
-	stranger, room := &clubMember{Service: s, token: bob.token}, 100
-	s.Cluster.Eventually("a new room to be served nearby", func() error {
-		bob.at("rome-1", "200 a room", fmt.Sprint("GET /rooms/", room), "")
-		room++
-		if _, isNear := stranger.at("rome-1", "200 a room", fmt.Sprint("GET /rooms/", room), ""); !isNear {
-			return fmt.Errorf("it is not: %s", s.Cluster.Run("status", s.Name))
-		}
-		return nil
-	})
+	stranger := &clubMember{Service: s, token: bob.token}
+	for room := range 4 {
+		bob.readUntilNear("200 a room", fmt.Sprint("/rooms/", room))
+	}
 	// The reader has agreed with the primary on all of Bob's rooms so far, but does not know him.
 	bob.readBesideReader(2, "200 your room", "/rooms/99")
 	stranger.readUntilNear("200", "/home")

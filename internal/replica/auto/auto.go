@@ -74,9 +74,7 @@ func (s *Server) Close() {
 
 func (s *Server) moment() agreement.Moment {
 	w := s.reader.Writes()
-	return agreement.Moment{
-		Now: time.Since(s.born), Committed: w.Committed, LastWrite: w.Last, LastTraceless: w.LastTraceless,
-	}
+	return agreement.Moment{Now: time.Since(s.born), Committed: w.Committed, LastWrite: w.Last}
 }
 
 // A job is one client's read. It owns req, whose body is in memory.

@@ -28,25 +28,25 @@ func readOf(uri string, fields ...string) agreement.Read {
 	return read
 }
 
-func TestWhatMakesACallerAResourceAndARoute(t *testing.T) {
+func TestWhatMakesACallerAndAResource(t *testing.T) {
 	first := readOf("/v1/items/7?page=2", "Cookie", "a")
 	for _, c := range []struct {
-		other                   agreement.Read
-		caller, resource, route bool
+		other            agreement.Read
+		caller, resource bool
 	}{
-		{readOf("/v1/items/7?page=2", "Cookie", "a", "Referer", "x", "X-Request-Id", "1"), true, true, true},
-		{readOf("/v1/items/7?page=2", "Cookie", "b"), false, true, true},
-		{readOf("/v1/items/7?page=2", "Cookie", "a", "X-Unheard-Of", "1"), false, true, true},
-		{readOf("/v1/items/7?page=2", "Cookie", "a", "X-Real-Ip", "192.0.2.1"), false, true, true},
-		{readOf("/v1/items/0b1c2d3e-4f?page=9", "Cookie", "a"), true, false, true},
-		{readOf("/v2/items/7?page=2", "Cookie", "a"), true, false, false},
-		{readOf("/v1/items/7?page=last", "Cookie", "a"), true, false, false},
-		{readOf("/v1/items/7?page=2", "Cookie", "a", "Accept", "text/csv"), true, false, false},
+		{readOf("/v1/items/7?page=2", "Cookie", "a", "Referer", "x", "X-Request-Id", "1"), true, true},
+		{readOf("/v1/items/7?page=2", "Cookie", "b"), false, true},
+		{readOf("/v1/items/7?page=2", "Cookie", "a", "X-Unheard-Of", "1"), false, true},
+		{readOf("/v1/items/7?page=2", "Cookie", "a", "X-Real-Ip", "192.0.2.1"), false, true},
+		{readOf("/v1/items/0b1c2d3e-4f?page=9", "Cookie", "a"), true, false},
+		{readOf("/v2/items/7?page=2", "Cookie", "a"), true, false},
+		{readOf("/v1/items/7?page=last", "Cookie", "a"), true, false},
+		{readOf("/v1/items/7?page=2", "Cookie", "a", "Accept", "text/csv"), true, false},
 	} {
 		other := c.other
-		got := [...]bool{other.Caller == first.Caller, other.Resource == first.Resource, other.Route == first.Route}
-		if want := [...]bool{c.caller, c.resource, c.route}; got != want {
-			t.Errorf("the same caller, resource and route: %v, want %v", got, want)
+		got := [...]bool{other.Caller == first.Caller, other.Resource == first.Resource}
+		if want := [...]bool{c.caller, c.resource}; got != want {
+			t.Errorf("the same caller and resource: %v, want %v", got, want)
 		}
 	}
 	if readOf("/a?_=1799582430123").Resource != readOf("/a?_=1799582439999").Resource {

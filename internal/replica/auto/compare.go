@@ -60,22 +60,19 @@ func (j *job) followUp(ctx context.Context, t *trial, c comparison, lesson agree
 // probe gives the reader a read twice more, with a pause between, and reports whether that calls for a spare.
 func (j *job) probe(ctx context.Context, c comparison, pause time.Duration) bool {
 	version := c.Trial.Base
-	first := j.tryAside(ctx, j.req, version)
+	first := j.tryAside(ctx, version)
 	if first == nil || pause > 0 && !notify.Sleep(ctx, pause) {
 		return false
 	}
-	again, asStranger := j.tryAside(ctx, j.req, version), (*agreement.Trial)(nil)
-	if j.read.HasID && !j.read.IsStranger {
-		asStranger = j.tryAside(ctx, withoutCredentials(j.req), version)
-	}
+	again := j.tryAside(ctx, version)
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.of.learner.Probed(c, first, again, asStranger)
+	return j.of.learner.Probed(c, first, again)
 }
 
 // tryAside makes a trial that no client gets, or returns nil.
-func (j *job) tryAside(ctx context.Context, req *exchange.Request, atLeast id.Version) *agreement.Trial {
-	t, err := j.try(ctx, req, atLeast, nil)
+func (j *job) tryAside(ctx context.Context, atLeast id.Version) *agreement.Trial {
+	t, err := j.try(ctx, j.req, atLeast, nil)
 	if err != nil {
 		return nil
 	}

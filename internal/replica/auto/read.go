@@ -64,9 +64,7 @@ func describe(req *exchange.Request) (read agreement.Read, route string) {
 	}
 	body, _ := req.Body.Bytes() // It is in memory.
 	target := cacheBuster.ReplaceAllString(req.URI, "$1") + " " + string(body)
-	general := withoutIDs(target)
-	read.Resource = agreement.KeyOf(append(slices.Clip(form), target...))
-	read.Route, read.HasID = agreement.KeyOf(append(form, general...)), general != target
+	read.Resource = agreement.KeyOf(append(form, target...))
 
 	path, _, _ := strings.Cut(req.URI, "?")
 	route = req.Method + " " + withoutIDs(path)

@@ -29,7 +29,7 @@ func (s *Server) Serve(
 	if j == nil {
 		return relayed(primary(ctx, req))
 	}
-	j.read.Seen = atLeast
+	j.read.Seen, j.primary = atLeast, j.heedingLogouts(primary)
 	now := s.moment()
 	s.mu.Lock()
 	resting, isExpected := j.of.learner.Resting(now, j.read), j.of.learner.Expects(now, j.read)
@@ -40,7 +40,7 @@ func (s *Server) Serve(
 	if resting != agreement.Near {
 		j.count(resting, "")
 		j.end()
-		return relayed(primary(ctx, req))
+		return relayed(j.primary(ctx, req))
 	}
 	local := j.beginTrial(ctx)
 	if local.isRefused() {
@@ -54,6 +54,20 @@ func (s *Server) Serve(
 		}
 	}
 	return j.race(ctx, local, isExpected)
+}
+
+// heedingLogouts tells the learner of an answer that looks like a logout's, before any client has it.
+func (j *job) heedingLogouts(primary Primary) Primary {
+	return func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer, err := primary(ctx, req)
+		if err == nil && mayLogOut(answer) {
+			now := j.moment()
+			j.mu.Lock()
+			defer j.mu.Unlock()
+			j.of.learner.MayHaveLoggedOut(now, j.read)
+		}
+		return answer, err
+	}
 }
 
 // race gives the client the reader's answer if that comes first and may be used, and otherwise the primary's.

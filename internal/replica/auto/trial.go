@@ -117,8 +117,18 @@ func replyOf(a *exchange.Answer, began time.Time) (r reply, ok bool) {
 	if rest > 0 {
 		r.Text, fixed = bytes.Clone(r.Text[:headBytes]), append(fixed, r.bodySum[:]...)
 	}
-	r.Fixed = agreement.KeyOf(fixed)
+	r.Fixed, r.MayLogOut = agreement.KeyOf(fixed), mayLogOut(a)
 	return r, true
+}
+
+// mayLogOut reports whether an answer redirects, or removes a cookie.
+func mayLogOut(a *exchange.Answer) bool {
+	removes := func(line string) bool {
+		c, err := http.ParseSetCookie(line)
+		return err == nil && (c.Value == "" || c.MaxAge < 0 || !c.Expires.IsZero() && c.Expires.Before(time.Now()))
+	}
+	redirects := a.Status/100 == 3 && a.Status != http.StatusNotModified
+	return redirects || a.Header["Clear-Site-Data"] != nil || slices.ContainsFunc(a.Header["Set-Cookie"], removes)
 }
 
 // decoded leaves a body as it is unless it is whole and in gzip.

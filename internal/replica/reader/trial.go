@@ -42,8 +42,7 @@ var (
 type Writes struct {
 	Committed id.Version
 	// Last is no earlier than the version that holds the last write request.
-	// LastTraceless is that of one which changed none of the app's files.
-	Last, LastTraceless id.Version
+	Last id.Version
 }
 
 // Writes is kept only under `readers: auto`.
@@ -61,15 +60,9 @@ func (r *Reader) noteWrites(version id.Version, view *volume.View) {
 	if !r.cfg.Launcher.Spec.HasAutoReaders() {
 		return
 	}
-	hasFiles, hasRecord := true, true
-	if view != nil && r.newest != nil {
-		hasFiles, hasRecord = r.newest.view.Differences(view)
-	}
+	hasRecord := view == nil || r.newest == nil || r.newest.view.DiffersInSystem(view)
 	if hasRecord {
 		r.writes.Last = version
-	}
-	if hasRecord && !hasFiles {
-		r.writes.LastTraceless = version
 	}
 	// A client that has written, or was turned away, has got its token from the primary. It will come back with that.
 	now := time.Now()

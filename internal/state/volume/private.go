@@ -49,7 +49,7 @@ func sumOfDifference(before, after *file) uint64 {
 	if after.isDir() {
 		size = 0
 	}
-	text := []byte(after.target)
+	text := []byte(after.target + "\x00" + after.xattrs.encoded())
 	for _, number := range []uint64{uint64(after.mode), uint64(after.uid), uint64(after.gid), uint64(size)} {
 		text = binary.LittleEndian.AppendUint64(text, number)
 	}
@@ -69,11 +69,12 @@ func (w *View) pinned() *state {
 	return w.base.state
 }
 
-// Differences reports which of the two trees differ between the versions that two open views pin.
-func (w *View) Differences(other *View) (inRoot, inSystem bool) {
-	var differs [2]bool
-	diffFiles(w.pinned(), other.pinned(), func(ino Inode, _, _ *file) { differs[ino.tree()] = true })
-	return differs[RootInode.tree()], differs[SystemInode.tree()]
+// DiffersInSystem reports whether the system's tree differs between the versions that two open views pin.
+func (w *View) DiffersInSystem(other *View) (differs bool) {
+	diffFiles(w.pinned(), other.pinned(), func(ino Inode, _, _ *file) {
+		differs = differs || ino.tree() == SystemInode.tree()
+	})
+	return differs
 }
 
 // Resemblance says how the app's tree differs between two versions.

@@ -22,6 +22,12 @@ var netChanges = map[string]struct {
 	"the same bytes": {func(w *View, old Inode) { must(w.WriteAt(old, filled('a', 1), 0, 9)) }, false, Same},
 	"other bytes":    {func(w *View, old Inode) { must(w.WriteAt(old, []byte{'b'}, 5, 0)) }, true, Changed},
 	"a removal":      {func(w *View, _ Inode) { check(w.Unlink(RootInode, "old", 9)) }, true, Changed},
+	"an attribute": {func(w *View, old Inode) {
+		check(w.EditXattrs(old, 9, func(all map[string]string) error {
+			all["user.seen"] = "yes"
+			return nil
+		}))
+	}, true, Changed},
 	"a twin in its place": {func(w *View, _ Inode) {
 		writeFile(w, RootInode, "new", filled('a', 2))
 		check(w.Rename(RootInode, "new", RootInode, "old", 0, 9))

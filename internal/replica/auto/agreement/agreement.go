@@ -7,13 +7,11 @@
 //  1. It is what the primary last replied to this caller for this resource, apart from the time of day.
 //  2. It differs from that only in words that differ at every request, such as a form's token. Only the primary can
 //     make one that the primary is sure to accept, so the caller gets a spare: a reply of the primary's, used once.
-//  3. The reader has changed no file at all, it has agreed on several resources of this route and with this caller on
-//     one, and it tells this caller from a stranger.
-//  4. It is what the primary last replied to anybody, and is public.
+//  3. It is what the primary last replied to anybody, and is public.
 //
-// Under the first three, the primary's reply must have come after every write request that the caller's token covers.
-// So what a client has changed in the app's memory, as by a logout, is never missed. The first two then give only
-// what the primary itself has said. The last two are inferences.
+// Under the first two, the primary's reply must have come after every write request that the caller's token covers.
+// So what a write has changed in the app's memory, as a logout may, is never missed. What a read has changed there can
+// be. No resource speaks for another, since any one may depend on that memory.
 //
 // A [Learner] does no I/O, reads no clock, starts no goroutine and is not safe for concurrent use. Its size is bounded.
 package agreement
@@ -31,13 +29,11 @@ const (
 	spareLife = time.Minute
 	// sampleGap is the least time between two samples of one resource, if nothing calls for more.
 	sampleGap = time.Second
-	// routeAgreements is on how many resources of a route the reader must have agreed since it last differed.
-	routeAgreements = 3
 	// After patience comparisons in vain, a resource is left to the primary for a time that doubles up to maxRest.
 	patience, maxRest = 3, time.Minute
 
 	// These bound one generation of each table.
-	maxRecords, maxRoutes, maxSpares = 4096, 512, 32
+	maxRecords, maxOutruns, maxSpares = 4096, 512, 32
 )
 
 // Reason says why a read is left to the primary.
@@ -58,16 +54,14 @@ type Moment struct {
 	// Now is on any monotonic clock.
 	Now time.Duration
 	// Committed is its version. No write request has ended between LastWrite and that.
-	// LastTraceless is the version of one that changed no file, and so may have changed the app's memory.
-	Committed, LastWrite, LastTraceless id.Version
+	Committed, LastWrite id.Version
 }
 
 // Read is a client's request.
 type Read struct {
-	// Route is the same for all resources that differ only in their IDs.
-	Caller, Resource, Route Key
-	// IsStranger says that it has no credentials, and HasID that its route has other resources.
-	IsStranger, HasID bool
+	Caller, Resource Key
+	// IsStranger says that it has no credentials.
+	IsStranger bool
 	// Seen is the version of its token.
 	Seen id.Version
 }
@@ -122,6 +116,8 @@ type record struct {
 	noise         noise
 	// isRestless says that a reader has given two different replies with no change to its files between them.
 	isRestless bool
+	// mayLogOut is that of the reply.
+	mayLogOut bool
 	// shown is the first version at which the primary gave that reply.
 	shown id.Version
 	// trouble is what was wrong with the reader's reply beside it. That was started on readerBase.
@@ -137,18 +133,12 @@ type spare[Spare any] struct {
 	at    time.Duration
 }
 
-// route is what all callers' comparisons say of one.
-type route struct {
-	agreements int
-	// distrustedUntil follows a reply that differed for no known reason.
-	distrustedUntil time.Duration
-}
-
-// regular is one caller's standing on one route.
-type regular struct {
-	evidence
-	// Once isProbed, isFit says that the reader's replies are steady, and show that it knows the caller.
-	isProbed, isFit bool
+// standing is what holds for all of a caller's records. If it has been forgotten, none of them holds.
+type standing struct {
+	// since is when the primary last gave a sign that its memory of the caller has changed.
+	since time.Duration
+	// isShutOut says that it has refused what the caller used to be served.
+	isShutOut bool
 }
 
 // public is a reply that is the same for everybody.
@@ -164,18 +154,12 @@ type pair struct{ caller, what Key }
 
 // Learner is what one copy has learned under one release. The zero value has learned nothing.
 type Learner[Spare any] struct {
-	records  table[pair, record]
-	spares   table[pair, spare[Spare]]
-	regulars table[pair, regular]
-	routes   table[Key, route]
-	publics  table[Key, public]
-	// shutOut has when the primary last turned each caller away, where the reader did not.
-	shutOut table[Key, time.Duration]
+	records table[pair, record]
+	spares  table[pair, spare[Spare]]
+	callers table[Key, standing]
+	publics table[Key, public]
 	// outruns has when each caller last had a resource that keeps going to the primary.
 	outruns table[Key, time.Duration]
-
-	lastTraceless id.Version
-	waryUntil     time.Duration
 }
 
 // recordOf returns nil unless there is one that holds.
@@ -187,8 +171,8 @@ func (l *Learner[Spare]) recordOf(m Moment, r Read) *record {
 }
 
 func (l *Learner[Spare]) holds(e evidence, m Moment, r Read) bool {
-	shutOut := l.shutOut.get(r.Caller)
-	return e.holds(m, r) && (shutOut == nil || e.at >= *shutOut)
+	caller := l.callers.get(r.Caller)
+	return e.holds(m, r) && caller != nil && e.at >= caller.since
 }
 
 // Resting returns why a read is not worth a trial for now, or [Near] if it is.
@@ -210,7 +194,7 @@ func (l *Learner[Spare]) Expects(m Moment, r Read) bool {
 	if rec := l.recordOf(m, r); rec != nil {
 		return rec.trouble == Near && (len(rec.noise) == 0 || l.hasSpare(m, r))
 	}
-	return l.publicOf(m, r) != nil || l.isRegular(m, r)
+	return l.publicOf(m, r) != nil
 }
 
 // CouldServe is [Learner.Expects] where no spares are fetched, though they could be.
@@ -226,23 +210,11 @@ func (l *Learner[Spare]) hasSpare(m Moment, r Read) bool {
 }
 
 func (l *Learner[Spare]) publicOf(m Moment, r Read) *public {
-	p := l.publics.get(r.Resource)
-	if p == nil || m.Now >= p.until || p.forStrangers && !r.IsStranger || l.shutOut.get(r.Caller) != nil {
+	p, caller := l.publics.get(r.Resource), l.callers.get(r.Caller)
+	if p == nil || m.Now >= p.until || p.forStrangers && !r.IsStranger || caller != nil && caller.isShutOut {
 		return nil
 	}
 	return p
-}
-
-// isRegular reports whether the caller's agreements on the route speak for its other resources.
-func (l *Learner[Spare]) isRegular(m Moment, r Read) bool {
-	if m.LastTraceless > l.lastTraceless {
-		l.lastTraceless, l.waryUntil = m.LastTraceless, m.Now+quietTrust
-	}
-	all, own := l.routes.get(r.Route), l.regulars.get(pair{r.Caller, r.Route})
-	if all == nil || own == nil || m.Now < max(l.waryUntil, all.distrustedUntil) {
-		return false
-	}
-	return all.agreements >= routeAgreements && own.isFit && l.holds(own.evidence, m, r)
 }
 
 // Judge decides on a trial. It uses up any spare that it returns.
@@ -253,24 +225,16 @@ func (l *Learner[Spare]) Judge(m Moment, r Read, t *Trial) Verdict[Spare] {
 	case t.Changed && !t.MadeOnly:
 		return Verdict[Spare]{Reason: ChangesFiles}
 	}
-	exact, reason := t.exact(), Unproven
+	exact := t.exact()
 	if rec := l.recordOf(m, r); rec != nil {
-		verdict := l.judgeRepeat(m, r, t, exact, rec)
-		if verdict.Reason != Unproven {
-			return verdict
-		}
-	} else if p := l.publicOf(m, r); p != nil && p.exact == exact {
+		return l.judgeRepeat(m, r, t, exact, rec)
+	}
+	if p := l.publicOf(m, r); p != nil && p.exact == exact {
 		return Verdict[Spare]{Version: t.covering(p.shown), Sample: isDue(m, &p.sampledAt)}
 	}
-	last := l.records.get(pair{r.Caller, r.Resource})
-	hasBeenPlain := last == nil || last.trouble == Near && len(last.noise) == 0
-	if hasBeenPlain && t.Files == 0 && !t.Changed && l.isRegular(m, r) {
-		reason = Near
-	}
-	return Verdict[Spare]{Reason: reason, Version: t.Version, Sample: true}
+	return Verdict[Spare]{Reason: Unproven}
 }
 
-// judgeRepeat returns [Unproven] if the resource has changed since the record was made.
 func (l *Learner[Spare]) judgeRepeat(m Moment, r Read, t *Trial, exact Key, rec *record) Verdict[Spare] {
 	verdict := Verdict[Spare]{Version: t.covering(rec.shown), Sample: true}
 	switch {
@@ -280,9 +244,6 @@ func (l *Learner[Spare]) judgeRepeat(m Moment, r Read, t *Trial, exact Key, rec 
 		verdict.Sample = t.Changed || t.Files != 0 || isDue(m, &rec.sampledAt)
 	case t.masked(rec.noise) != rec.masked:
 		verdict.Reason = Differs
-		if t.Base != rec.readerBase {
-			verdict.Reason = Unproven
-		}
 	case len(rec.noise) == 0 && t.Files == 0:
 	case t.Files != 0 && !rec.isRestless, !l.hasSpare(m, r):
 		// What looks like a clock may be a job's doing, at the reader and at the primary alike.

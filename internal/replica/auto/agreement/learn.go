@@ -62,10 +62,10 @@ func (l *Learner[Spare]) Learn(c Comparison[Spare]) Lesson {
 	default:
 		lesson.Version = min(c.Version, t.covering(rec.shown))
 	}
-	isNewResource, wasServed := !rec.isSet, rec.isSet && rec.trouble == Near
+	wasServed, isNewDifference := rec.isSet && rec.trouble == Near, lesson.Trouble == Differs && rec.trouble != Differs
 	rec.evidence = evidence{true, c.Asked.Now, min(max(c.Asked.Committed, c.Read.Seen), c.Version)}
 	rec.exact, rec.masked, rec.trouble, rec.sampledAt = exact, masked, lesson.Trouble, c.Asked.Now
-	rec.readerBase = t.Base
+	rec.readerBase, rec.mayLogOut = t.Base, c.Primary.MayLogOut
 
 	l.spares.remove(key)
 	needsSpare := lesson.Trouble == Near && (len(rec.noise) > 0 || !lesson.IsExact && t.Files != 0)
@@ -77,19 +77,35 @@ func (l *Learner[Spare]) Learn(c Comparison[Spare]) Lesson {
 	if p := l.publics.get(c.Read.Resource); p != nil && (p.exact != exact || t.Changed) {
 		l.publics.remove(c.Read.Resource)
 	}
-	if t.isSuccess() && !c.Primary.isSuccess() && (wasServed || l.regulars.get(pair{key.caller, c.Read.Route}) != nil) {
-		*l.shutOut.use(key.caller, maxRoutes) = c.Asked.Now
-	}
 	// A reader that is only behind is no reason to distrust anything.
 	mayBeBehind := lesson.Trouble == Differs && t.Version < c.Asked.LastWrite
+	caller, isRefused := l.standingOf(key.caller, c.Asked.Now), t.isSuccess() && !c.Primary.isSuccess()
+	if isNewDifference && (isRefused || wasServed && !mayBeBehind) {
+		caller.since, caller.isShutOut = max(caller.since, c.Asked.Now), caller.isShutOut || isRefused && wasServed
+	}
 	rec.noteOutcome(c.Asked.Now, mayBeBehind)
 	if rec.failures >= patience-1 {
-		*l.outruns.use(key.caller, maxRoutes) = c.Asked.Now
-	}
-	if c.Read.HasID {
-		lesson.Probe = l.learnRoute(c, rec, isNewResource, mayBeBehind) || lesson.Probe
+		*l.outruns.use(key.caller, maxOutruns) = c.Asked.Now
 	}
 	return lesson
+}
+
+// standingOf gives a caller that it does not know no credit for what was asked before that time.
+func (l *Learner[Spare]) standingOf(caller Key, now time.Duration) *standing {
+	isKnown := l.callers.get(caller) != nil
+	s := l.callers.use(caller, maxRecords)
+	if !isKnown {
+		s.since = now
+	}
+	return s
+}
+
+// MayHaveLoggedOut ends a caller's agreements, because the primary has just given it a reply with
+// [Reply.MayLogOut]. The same read again, with no write between, is no news.
+func (l *Learner[Spare]) MayHaveLoggedOut(m Moment, r Read) {
+	if rec := l.records.get(pair{r.Caller, r.Resource}); rec == nil || !rec.mayLogOut || !rec.holds(m, r) {
+		l.standingOf(r.Caller, m.Now).since = m.Now
+	}
 }
 
 func (rec *record) noteOutcome(now time.Duration, mayBeBehind bool) {
@@ -104,53 +120,16 @@ func (rec *record) noteOutcome(now time.Duration, mayBeBehind bool) {
 	}
 }
 
-// learnRoute reports whether the caller has yet to be probed.
-func (l *Learner[Spare]) learnRoute(c Comparison[Spare], rec *record, isNewResource, mayBeBehind bool) bool {
-	all, key := l.routes.use(c.Read.Route, maxRoutes), pair{c.Read.Caller, c.Read.Route}
-	switch {
-	case rec.trouble == NotSuccess:
-		return false
-	case rec.trouble != Near || len(rec.noise) > 0:
-		l.regulars.remove(key)
-		if !mayBeBehind {
-			*all = route{distrustedUntil: c.Asked.Now + quietTrust}
-		}
-		return false
-	case isNewResource:
-		all.agreements++
-	}
-	own := l.regulars.use(key, maxRecords)
-	if !own.isSet || own.at <= rec.at {
-		own.evidence = rec.evidence
-	}
-	wasProbed := own.isProbed
-	own.isProbed = true
-	return !wasProbed
-}
-
 // isBeside reports whether a later trial, which may be nil, met the same files.
 func (t *Trial) isBeside(later *Trial) bool {
 	return later != nil && later.Base == t.Base && later.Files == t.Files && !later.Changed
 }
 
-// Probed takes trials of a comparison's read: two as it was, and one without its credentials. The last two may be nil.
-// The first two show which words differ at every request. The third shows whether the reader knows the caller,
-// whose session may otherwise be in the primary's memory, and have made no difference to this one resource.
-func (l *Learner[Spare]) Probed(c Comparison[Spare], first, again, asStranger *Trial) (wantsSpare bool) {
-	key := pair{c.Read.Caller, c.Read.Resource}
-	own := l.regulars.get(pair{c.Read.Caller, c.Read.Route})
-	if !first.isBeside(again) {
-		if own != nil {
-			own.isProbed = false
-		}
-		return false
-	}
-	if own != nil {
-		knowsCaller := c.Read.IsStranger || first.isBeside(asStranger) && asStranger.masked(nil) != first.masked(nil)
-		own.isFit = knowsCaller && again.masked(nil) == first.masked(nil)
-	}
-	rec := l.records.get(key)
-	if rec == nil {
+// Probed takes two more trials of a comparison's read, which show the words that differ at every request.
+// The second may be nil.
+func (l *Learner[Spare]) Probed(c Comparison[Spare], first, again *Trial) (wantsSpare bool) {
+	rec := l.records.get(pair{c.Read.Caller, c.Read.Resource})
+	if rec == nil || !first.isBeside(again) {
 		return false
 	}
 	rec.isRestless = rec.isRestless || again.exact() != first.exact()

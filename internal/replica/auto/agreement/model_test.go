@@ -33,6 +33,8 @@ func (a *modelApp) view(caller, path string) (status int, text string) {
 	switch {
 	case a.barred[caller], a.barred[caller+path]:
 		return http.StatusForbidden, "no"
+	case path == "/doc/6" && a.hasSessions:
+		return http.StatusOK, "held in memory"
 	case path == "/doc/1", path == "/doc/2", path == "/doc/3":
 		return http.StatusOK, fmt.Sprint(a.files[path])
 	case path == "/knock":
@@ -75,16 +77,13 @@ type model struct {
 	near       map[string]int
 }
 
-func (m *model) commit(isWrite, isTraceless bool) {
+func (m *model) commit(isWrite bool) {
 	m.moment.Committed++
 	m.history = append(m.history, &modelApp{
 		files: maps.Clone(m.primary.files), barred: maps.Clone(m.primary.barred), hasSessions: true,
 	})
 	if isWrite {
 		m.moment.LastWrite = m.moment.Committed
-	}
-	if isTraceless {
-		m.moment.LastTraceless = m.moment.Committed
 	}
 }
 
@@ -106,12 +105,12 @@ func (m *model) try(caller, path string) *Trial {
 func (m *model) compare(caller, path string, read Read, t *Trial, isSample bool) (c Comparison[Reply], lesson Lesson) {
 	c = Comparison[Reply]{Asked: m.moment, Read: read, Trial: t, Primary: m.primary.serve(m.moment.Now, caller, path)}
 	if path == "/knock" || m.random.IntN(20) == 0 { // a side effect
-		m.commit(false, false)
+		m.commit(false)
 	}
 	c.Version = m.moment.Committed
 	learn := func() {
 		if lesson = m.learner.Learn(c); lesson.Probe {
-			lesson.WantsSpare = m.learner.Probed(c, m.try(caller, path), m.try(caller, path), m.try("", path))
+			lesson.WantsSpare = m.learner.Probed(c, m.try(caller, path), m.try(caller, path))
 		}
 		if lesson.WantsSpare && !isSample {
 			m.later = append(m.later, func() { m.compare(caller, path, read, t, true) })
@@ -132,8 +131,8 @@ func (m *model) read(caller, path string) {
 	}
 	route := strings.TrimRight(path, "0123456789")
 	read := Read{
-		Caller: KeyOf([]byte(caller)), Resource: KeyOf([]byte(path)), Route: KeyOf([]byte(route)),
-		IsStranger: caller == "", HasID: route != path, Seen: m.tokens[caller],
+		Caller: KeyOf([]byte(caller)), Resource: KeyOf([]byte(path)),
+		IsStranger: caller == "", Seen: m.tokens[caller],
 	}
 	t := m.try(caller, path)
 	verdict := m.learner.Judge(m.moment, read, t)
@@ -177,7 +176,9 @@ func (m *model) judge(caller, path string, reply *Reply, isNear bool) {
 
 var (
 	modelCallers = []string{"", "ann", "bob", "memory"}
-	modelPaths   = []string{"/doc/1", "/doc/2", "/doc/3", "/doc/4", "/doc/5", "/home", "/form", "/clock", "/knock"}
+	modelPaths   = []string{
+		"/doc/1", "/doc/2", "/doc/3", "/doc/4", "/doc/5", "/doc/6", "/home", "/form", "/clock", "/knock",
+	}
 )
 
 func (m *model) step() {
@@ -186,12 +187,12 @@ func (m *model) step() {
 	switch n := m.random.IntN(1000); {
 	case n < 8:
 		m.primary.files[path] = m.random.Int()
-		m.commit(true, false)
+		m.commit(true)
 		m.tokens[caller] = m.moment.Committed
 	case n < 10 && caller != "":
 		what := caller + []string{"", path}[m.random.IntN(2)]
 		m.primary.barred[what] = !m.primary.barred[what]
-		m.commit(true, true)
+		m.commit(true)
 		m.tokens[caller] = m.moment.Committed
 	case n < 14: // a job at the reader
 		m.reader.files[path] = m.random.Int()
@@ -236,15 +237,32 @@ func TestALearnerStaysSmall(t *testing.T) {
 	reply := Reply{Status: http.StatusOK}
 	for i := range 5 * maxRecords {
 		key := KeyOf(fmt.Append(nil, i))
-		c := Comparison[Reply]{Read: Read{key, key, key, false, true, 0}, Trial: &Trial{Reply: reply}, Primary: &reply}
+		c := Comparison[Reply]{Read: Read{key, key, false, 0}, Trial: &Trial{Reply: reply}, Primary: &reply}
 		l.Learn(c)
 		l.Publish(c, time.Hour, false)
 	}
 	sizes := []int{
-		len(l.records.recent) + len(l.records.aged), len(l.regulars.recent) + len(l.regulars.aged),
-		len(l.routes.recent) + len(l.routes.aged), len(l.publics.recent) + len(l.publics.aged),
+		len(l.records.recent) + len(l.records.aged), len(l.callers.recent) + len(l.callers.aged),
+		len(l.publics.recent) + len(l.publics.aged),
 	}
 	if slices.Max(sizes) > 2*maxRecords || slices.Min(sizes) == 0 {
 		t.Errorf("its tables hold %v", sizes)
+	}
+}
+
+func TestAFloodOfLogoutsBringsNoAgreementBack(t *testing.T) {
+	var l Learner[Reply]
+	reply, read := Reply{Status: http.StatusOK}, Read{Caller: Key{1}, Resource: Key{1}}
+	l.Learn(Comparison[Reply]{Read: read, Trial: &Trial{Reply: reply}, Primary: &reply})
+	later := Moment{Now: time.Second}
+	if !l.Expects(later, read) {
+		t.Fatal("nothing was learned")
+	}
+	l.MayHaveLoggedOut(later, Read{Caller: read.Caller})
+	for i := range 3 * maxRecords {
+		l.MayHaveLoggedOut(later, Read{Caller: KeyOf(fmt.Append(nil, i))})
+	}
+	if l.Expects(later, read) {
+		t.Error("the logout has been forgotten, and the agreement has not")
 	}
 }

@@ -38,6 +38,8 @@ type Reply struct {
 	Text []byte
 	// The app made it between these times of day.
 	From, To time.Time
+	// MayLogOut says that it redirects, or removes a cookie.
+	MayLogOut bool
 }
 
 func (r *Reply) isSuccess() bool {
