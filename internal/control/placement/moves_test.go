@@ -43,6 +43,24 @@ func TestOneVisitorRestartsASlowAppOnlyByStaying(t *testing.T) {
 	}
 }
 
+func TestOneShortVisitIsNotFollowedByASlowAppsRestart(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.MaxCopies, w.Start = 2, 30*time.Second
+	w.run(oneVisitor, 5*time.Minute)
+	if step, _ := w.run(nil, 2*time.Hour); step.Kind == placement.Move {
+		t.Errorf("the step is %+v", step)
+	}
+}
+
+func TestOneVisitorDoesNotRestartASlowAppThatOthersAreUsing(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.MaxCopies, w.Start = 2, 30*time.Second
+	demand := map[id.Site]placement.Demand{"a1": oneVisitor["b1"], "b1": oneVisitor["b1"]}
+	if step, _ := w.run(demand, 2*time.Hour); step.Kind == placement.Move {
+		t.Errorf("the step is %+v", step)
+	}
+}
+
 func TestNoCopyIsMadeForAMoveThatWouldBeDeclined(t *testing.T) {
 	w := newWorld(t, "a1", "a2")
 	w.Streams = 1
