@@ -11,6 +11,8 @@ import (
 func TestKeysThatThePreviousReleaseCannotReadWaitForTheUpgrade(t *testing.T) {
 	for keys, isNew := range map[string]bool{
 		"secrets: a.env": true,
+		"readers: auto":  true,
+		"reads: [{match: POST /graphql, graphql: queries}]":     true,
 		"sidecars: {a: {image: a, run: once, at_deploy: true}}": true,
 		"sidecars: {a: {image: a, run: once}}":                  false,
 	} {

@@ -106,7 +106,7 @@ var pages = []page{
 }
 
 // BenchmarkPages times whole pages in Chromium, for a user in Tokyo: from one bare server in London, and from a
-// cluster with the primary there and a copy in Tokyo. The spec is either what `init` writes with `readers: auto`, or has
+// cluster with the primary there and a copy in Tokyo. The spec is either that of `init` with `readers: auto`, or has
 // `outbound: true` and what `check --write` adds.
 func BenchmarkPages(b *testing.B) {
 	for _, p := range pages {
@@ -155,7 +155,7 @@ func (p page) measure(b *testing.B, makeSpec func(*rig.Cluster) rig.Spec, wantSp
 	fmt.Printf("%s\n", c.Run("status", service.Name))
 }
 
-// draftedSpec adds only readers and the app's own settings, and keeps the planner from moving the primary to the one user.
+// draftedSpec adds only readers and the app's own settings, and keeps the primary from moving to the one user.
 func (p page) draftedSpec(c *rig.Cluster) (spec rig.Spec) {
 	image := filepath.Join("..", "..", "build", p.example+".tar")
 	if disk.Exists(filepath.Join("..", "..", "examples", p.example)) {

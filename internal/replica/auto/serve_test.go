@@ -61,7 +61,7 @@ type bench struct {
 }
 
 func onBench(t *testing.T, test func(*bench)) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		b := &bench{T: t, primary: forgetfulApp{name: "primary"}}
 		b.server = New(b)
 		defer b.server.Close()
@@ -168,7 +168,8 @@ func TestReadsThatRunAtOnceAreAllAnswered(t *testing.T) {
 					req := &exchange.Request{Method: http.MethodGet, URI: path, Header: headerOf("Cookie", fmt.Sprint(i%5))}
 					answer := testkit.Must(b.server.Serve(b.Context(), req, 1, b.askPrimary))
 					body := string(testkit.Must(answer.Body.Bytes()))
-					if answer.Close(); body != "secret "+path && (path != "/form" || !strings.HasPrefix(body, "primary")) {
+					answer.Close()
+					if body != "secret "+path && (path != "/form" || !strings.HasPrefix(body, "primary")) {
 						b.Errorf("%s got %q", path, body)
 					}
 				}
