@@ -320,6 +320,11 @@ bench-move: can-run
 bench-failover: can-run
 	$(BENCH) -timeout 1h -bench 'Failover$$' $(BENCHFLAGS)
 
+## bench-doubts: the writes that each of ten failovers leaves in doubt (2 minutes)
+.PHONY: bench-doubts
+bench-doubts: can-run
+	$(BENCH) -bench 'Doubts$$' -state-mib 64 -failovers 10 $(BENCHFLAGS)
+
 ## bench-loss: writes at 1% packet loss, and how soon a limping primary is replaced (about 10 minutes, 40 GB of disk)
 .PHONY: bench-loss
 bench-loss: can-run

@@ -14,7 +14,7 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-var failovers = flag.Int("failovers", 3, "how many times BenchmarkFailover freezes the primary, and then moves it back")
+var failovers = flag.Int("failovers", 3, "how many failovers BenchmarkFailover and BenchmarkDoubts make")
 
 // BenchmarkFailover shows how long writes stop when the primary changes at the main job's peak, and
 // how soon the new one is rid of its backlog. It tells little with a state of much less than 8 GiB.
