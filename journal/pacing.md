@@ -21,6 +21,18 @@ Each row is one run of that job, on four crowded cores, with a read every 50 ms.
 **The target of 0.5 s is narrowly missed,** and the file takes a quarter longer. No cut can be smaller than the kernel's 1 MiB and the job's own call of 1 MiB, which is about all the allowance here.
 So the link idles between two cuts. With 400 MiB and links of 10 Gbit/s, where the cores are the limit, the slowest read took 0.7 s against 1.1, and the file 6.8 s against 5.9.
 
+**Beside a database.** SQLite took 100 writes and 100 reads a second while the same app stored random files, on links of 100 Mbit/s and crowded cores.
+Each cell is one run. No request was refused, and all passed the checker.
+
+| Other requests' p99, s | Unpaced | Paced |
+|---|---|---|
+| Five files of 6 MiB, a second apart | 0.59 | 0.61 |
+| One of 100 MiB, which took 8.6 s unpaced and 11.1 paced | 7.4 | 1.1 |
+| The same, and the nearest voter is killed after 3 s | 7.9 | 1.3 |
+
+The kernel's limit covers the whole mount, so a database's rewriting is slowed too while pacing lasts. With the lowest limit forced on Quaystall at 500 writes a second,
+the p99 of a write's time in the app rose from 9 to 36 ms, and the median stayed at 1.2. That is one pair of runs.
+
 **A wrong guess.** With one round trip and one cut in flight, the allowance settles at 100 ms of the link, however long the round trip is. The model in `pace_test.go`
 then filled 40% of a link of 150 ms. So the allowance has two round trips, and each cut half of it.
 

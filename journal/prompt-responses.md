@@ -36,11 +36,33 @@ In one run at `linearizable`, the first, second and fourth rows gave writes 7.6 
 with a round trip of 10. They sent 1/43.9, 1/41.3 and 1/41.0, which is why prompt cuts are 1.5 ms apart and not 1.
 
 **What it costs.** The primary's node takes 3 to 6% more CPU, and a backup's 12 to 15%. **A failover leaves more writes in doubt:** those that its last committed cut has listed.
-The last column counts them, as about 1.2 in place of 0.35. That is a mean over cuts, and no failover was run for it. The sixth row has no such cost, for under half of the gain at the median
+The last column counts them, as about 1.2 in place of 0.35. That is a mean over cuts, and [real failovers](#writes-in-doubt) showed that it hid a tail. The sixth row has no such cost, for under half of the gain at the median
 in one run and most of it in the other, and less of the gain at p99. Choose it if doubts matter more than a millisecond.
 
 **On a machine that is out of CPU, more cuts make things worse.** With all nodes and clients on four crowded cores, at half the rate, the median rose from 15.5 to 18.8 ms.
 So prompt cuts now grow rarer as usual ones grow slower, until none fits between two. That remedy was not timed.
+
+## Writes in doubt
+
+`BenchmarkDoubts` kills the primary's node again and again, and counts the writes that end `in-doubt`. It ran with `-state-mib 64 -failovers 24 -peak-writes 400 -peak-reads 100`
+and live readers, on four cores of a machine that was far out of CPU. In each of two runs, two rules took turns for two failovers at a time. Both runs passed the checker and `verify`.
+
+| Run | Responses leave with | Each failover left | In all |
+|---|---|---|---|
+| 1 | usual cuts only, as before | none, twelve times | 0 |
+| 1 | prompt cuts | 0, 0, 2, 0, 0, 12, 0, 23, 7, 5, 0, 1 | 50 |
+| 2 | prompt cuts | 0, 0, 0, 0, 0, 5, 2, 1, 14, 17, 7, 0 | 46 |
+| 2 | **prompt cuts that list at most four (kept)** | 0, 0, 0, 4, 0, 0, 0, 0, 10, 0, 0, 0 | 14 |
+
+**The guess of one or two was wrong for a starved machine.** Writes pile up in the app there, and a prompt cut listed the whole pile, for which a usual one would have waited.
+Such a machine is also the likeliest to be replaced. So while more than four writes would be listed, responses wait for a usual cut, as they used to.
+A burst, or a write that outlasts a usual cut's patience, can still list more: the old rule once left 18, in an earlier run of ten at 600 writes a second.
+In its twin with prompt cuts and no limit, the six failovers before the machine grew crowded left 2 in all, and the last four 42.
+
+The limit was added after the waits above were timed. **What it costs them has not been measured.**
+
+Also, a restore to a busy time now more often lands on a prompt cut, and warns that the state may hold part of a write.
+And a failover can lose the last acknowledged changes to a `disposable` file, where a wrong declaration used to mislead only readers.
 
 ## What was not built, and why
 

@@ -26,6 +26,10 @@ const (
 	promptOpenTime, liveOpenTime = 10 * time.Millisecond, 3 * time.Millisecond
 	// Those get their cut after idleOpenTime already, at any moment when no write is running, since that holds none up.
 	idleOpenTime = 1500 * time.Microsecond
+
+	// A failover leaves in doubt the writes that the last cut has listed. So no response is worth a cut that lists more
+	// than maxListed, as it would on a machine that is short of CPU, where failovers are likeliest.
+	maxListed = 4
 )
 
 // prompter is the part of a [Pipeline] that paces the cuts of a mount with a write log.
@@ -70,7 +74,7 @@ func (p *Pipeline) promptAt() time.Duration {
 
 // respondsPromptly reports whether a waiting response is worth a prompt cut.
 func (p *Pipeline) respondsPromptly() bool {
-	if p.isStarting || p.isBusy() || p.listsFrom > p.openedAt {
+	if p.isStarting || p.isBusy() || p.listsFrom > p.openedAt || p.wouldListMany() {
 		return false
 	}
 	if !p.hasLiveReaders {
@@ -80,6 +84,12 @@ func (p *Pipeline) respondsPromptly() bool {
 	// takes no lock only between two usual cuts, so without writes all are usual.
 	hasWrites := len(p.writing) > 0 || p.finishedAt > p.openedAt
 	return hasWrites && p.commitTime > minLead
+}
+
+// wouldListMany does not count the writes for which a usual cut has waited in vain, which are the oldest.
+func (p *Pipeline) wouldListMany() bool {
+	i := len(p.writing) - 1 - maxListed
+	return i >= 0 && (p.writing[i].recordedIn == nil || p.writing[i].listedPromptly)
 }
 
 func (p *Pipeline) isBusy() bool { return p.hasBacklog() || p.unshipped > Shippers }

@@ -116,6 +116,28 @@ func TestWithoutLiveReadersAResponseLeavesWithAPromptCut(t *testing.T) {
 		finish d   -> record d, seal quietly`)
 }
 
+func TestNoResponseIsWorthACutThatWouldLeaveManyWritesInDoubt(t *testing.T) {
+	const crowd = `
+		write e    -> look up e
+		absent e   -> run e
+		write f    -> look up f
+		absent f   -> run f
+		write g    -> look up g
+		absent g   -> run g
+		finish b   -> record b`
+	const listed = "record d as running, record e as running, record f as running, record g as running"
+	play(t, afterASlowCommit+crowd+`
+		finish c   -> record c, `+listed+`, seal promptly`)
+
+	// Writes that are in doubt already do not count.
+	play(t, afterASlowCommit+crowd+`
+		wait 300ms -> record c as running, `+listed+`, seal
+		sealed
+		commit     -> release b
+		wait 2ms
+		finish c   -> record c, seal promptly`)
+}
+
 func TestAUsualCutFollowsAPromptOneThoughNothingWaitsForIt(t *testing.T) {
 	play(t, afterASlowCommit+bIsCutPromptly+`
 		commit     -> release b
