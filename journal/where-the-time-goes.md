@@ -76,3 +76,7 @@ Every copy wrote 32 MB/s to its disk at the peak, which kept that busy for a qua
 4. **Half of the machines do almost nothing.** In three of the four spells the site's other machine was nine tenths idle, on a calm host. Stolen time grows with load, so that overstates what it had to give.
 5. **The deploy chose a machine that was known to limp.** Its node had said so a minute before.
 6. **A far copy takes nearly a core** to follow, whether or not anybody reads there.
+
+## After the first work on speed
+
+**The question for separate machines.** Responses now leave with prompt cuts, followers work in batches, and a backlog waits behind one window. Each was timed on one machine. Which stages of the same day have shrunk, and does a primary on a starved host still collapse?
