@@ -15,7 +15,9 @@ import (
 )
 
 // stageNames are the columns of [stagesOf].
-var stageNames = []string{"floor", "far copy", "sent late", "retrying", "client", "forwarding", "queue", "app", "commit"}
+var stageNames = []string{
+	"floor", "far copy", "sent late", "retrying", "client", "forwarding", "queue", "app", "commit",
+}
 
 // stagesOf splits an answered request's wait, in ms. The first two are network time, and the others have none left.
 func stagesOf(topology devcluster.Topology, level string, w check.Wait) []float64 {
@@ -105,7 +107,8 @@ func TestTheStagesOfAWaitAddUpToIt(t *testing.T) {
 		Kind: load.Write, Site: "newyork", Primary: "paris", ServedBy: "paris", Wait: 200 * ms, Late: ms, Retrying: 100 * ms,
 		Timing: load.Timing{ForwardingMillis: 77, QueueMillis: 3, AppMillis: 4, CommitMillis: 12},
 	}
-	if got, want := stagesOf(Network(1), "session", write), []float64{85, 0, 1, 100, 3, 2, 3, 4, 2}; !slices.Equal(got, want) {
+	got, want := stagesOf(Network(1), "session", write), []float64{85, 0, 1, 100, 3, 2, 3, 4, 2}
+	if !slices.Equal(got, want) {
 		t.Errorf("%q are %v, not %v", stageNames, got, want)
 	}
 }

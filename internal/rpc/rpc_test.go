@@ -70,7 +70,9 @@ func TestOnlyABodyWithOneMeaningIsARead(t *testing.T) {
 			t.Errorf("%.100q is a read: %t", body, got)
 		}
 	}
-	for body, others := range map[string]rpc.Reads{query(`{a}`): {Methods: reads.Methods}, `{"method":"get"}`: {GraphQL: true}} {
+	for body, others := range map[string]rpc.Reads{
+		query(`{a}`): {Methods: reads.Methods}, `{"method":"get"}`: {GraphQL: true},
+	} {
 		if others.Cover(post("/", body), []byte(body)) {
 			t.Errorf("%s is a read by %+v", body, others)
 		}

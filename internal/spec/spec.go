@@ -329,7 +329,8 @@ func (i *Idempotency) stateCaller(names []string) {
 // MayUndercut reports whether a site that still goes by s could answer, without
 // the primary, a request that next treats differently, or could serve a host or a site that next gives up.
 func (s Spec) MayUndercut(next Spec) bool {
-	alike := slices.EqualFunc(s.Reads, next.Reads, Read.Equal) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
+	alike := slices.EqualFunc(s.Reads, next.Reads, Read.Equal) && slices.Equal(s.Writes, next.Writes) &&
+		s.Staleness <= next.Staleness
 	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
 	losesHost = losesHost || next.Private && !s.Private
 	losesSite := next.IsWidenedBy(s)

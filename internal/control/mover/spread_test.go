@@ -33,7 +33,8 @@ func TestASitesNodesShareServicesByCapacity(t *testing.T) {
 
 func TestASitesBackupsAreSpreadOverTheSitesThatAreAboutAsNear(t *testing.T) {
 	const services = 3000
-	micros, chosen := map[id.Node]time.Duration{"paris": 9900, "lille": 10100, "ghent": 11800, "oslo": 12500}, map[id.Node]int{}
+	micros := map[id.Node]time.Duration{"paris": 9900, "lille": 10100, "ghent": 11800, "oslo": 12500}
+	chosen := map[id.Node]int{}
 	for i := range services {
 		g := Group{F: 1, MaxCopies: 5, Primary: "london", Nodes: []Node{
 			{Name: "london", Site: "london", Member: true, Voter: true, Full: true, HasCopy: true, CaughtUp: true},

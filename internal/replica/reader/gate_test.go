@@ -47,7 +47,8 @@ func TestNoReadWaitsLongBehindLongPolls(t *testing.T) {
 		for range 400 { // Those that are admitted are never answered.
 			clients.Go(func() {
 				began := time.Now()
-				if err := g.await(t.Context(), g.enqueue("")); err != nil && !errors.Is(err, errBlocked) || time.Since(began) > 2*blockedAfter {
+				err := g.await(t.Context(), g.enqueue(""))
+				if err != nil && !errors.Is(err, errBlocked) || time.Since(began) > 2*blockedAfter {
 					t.Errorf("after %v a read got %v", time.Since(began), err)
 				}
 			})
