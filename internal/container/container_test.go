@@ -23,6 +23,7 @@ import (
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -382,6 +383,14 @@ func TestADozeOutlastsACutsFreezeAndTheReverse(t *testing.T) {
 		return string(state) == "1\n"
 	}
 	heldBytes, err := c.Doze()
+	if !cgroup.HaveIDs() {
+		if err == nil {
+			t.Fatal("it dozes where it would outlive its node")
+		}
+		before := count()
+		eventually(t, "the app goes on", func() bool { return count() > before })
+		return
+	}
 	check(t, errors.Join(err, c.Freeze(), c.Thaw()))
 	if !isFrozen() || c.runtime.limits && heldBytes == 0 {
 		t.Fatalf("after a cut it holds %d bytes, and is frozen: %v", heldBytes, isFrozen())
