@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // keepManyOpen has the app open, fill and map so many files that the mount watches them. Slot i has the file "i".
@@ -187,6 +188,21 @@ func TestAPassIsNotEmptyIfAFileThatRestedHasChangedSinceItsListing(t *testing.T)
 		if err != nil || same && p.fs.changes.Load() == changes {
 			t.Errorf("%s is not noticed: %v", name, err)
 		}
+	}
+}
+
+// No pass compares the times of such a file.
+func TestAFileInDoubtDoesNotRest(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.keepManyOpen(manyFiles)
+	p.awaitRest()
+	p.flushMu.Lock()
+	defer p.flushMu.Unlock()
+	inode := testkit.Must(p.head.Lookup(volume.RootInode, "0")).Inode
+	testkit.Must(p.askAboutDoubts(map[volume.Inode][]int64{inode: nil}))
+	if !p.fs.nodes.isWritable(inode) {
+		t.Error("the pass would not flush it")
 	}
 }
 
