@@ -40,15 +40,16 @@ wait or pass an earlier message. The reader also declines during elections and c
 
 **Batches** (`group/pace.go`) are limits on rates, so an entry that comes alone never waits. A member tells that it is not needed from the time that commits take:
 if that is less than its round trip, they happen without it. That needs no new message, and ends by itself when a nearer voter slows down or dies.
-A far copy's entries ride with the commit notices that it gets anyway, so its reads are as fresh as before. `pace_test.go` shows that, with 1,000 entries a second and round trips of 10 and 100 ms:
+A far learner's entries ride with the commit notices that it gets anyway, so its reads are as fresh as before. `pace_test.go` shows that, with 1,000 entries a second and round trips of 10 and 100 ms:
 
 | Each second | Before | At most, now |
 |---|---|---|
 | The leader's syncs | 1,000 | 210 |
 | A far copy's syncs | 1,000 | 110 |
-| Messages to it: if it is read; if not | 2,000 | 1,010; 110 |
+| Messages to a far learner: if it is read; if not | 2,000 | 1,010; 110 |
 
-The price is up to 20 ms on the commits that are under way when the near voter dies. And the first read of a busy copy after two seconds without one may wait while 20 ms of cuts are decoded.
+Voters were at first sent batches too, as when the table of CPU was made. That [slowed a failover](bugs/batches-slowed-a-failover.md), so they now only sync in batches.
+The price is up to 10 ms on the commits that are under way when the near voter dies. And the first read of a busy copy after two seconds without one may wait while 20 ms of cuts are decoded.
 Ocean distances, reads' waits and failovers were not timed on real processes.
 
 **Go's monitor thread** was the surprise: 33% of a witness's samples, 18% of a replica's and 6% of the primary's. Any ordinary system call wakes it, and it then polls every 70 µs until all processors are idle,

@@ -835,3 +835,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The gateway refused requests with no overload](the-window-refused-with-no-overload.md)
 - [A neighbour's files froze an idle app](a-neighbours-files-froze-an-idle-app.md)
 - [Automatic readers trusted too much](automatic-readers-trusted-too-much.md)
+- [Batches slowed a failover](batches-slowed-a-failover.md)

@@ -4,7 +4,7 @@ package group
 // gathers, and is done for many entries at once:
 //
 //   - The leader syncs its own log only so often, since a commit waits a round trip for the nearest voter in any case.
-//   - A follower that is farther away than a commit takes is sent its entries in batches, and syncs them in batches.
+//   - A follower that is farther away than a commit takes syncs in batches. A learner is also sent batches.
 //   - A copy that nobody reads hears of commits with the next entries, and applies them in batches.
 //
 // Each is a limit on a rate, so an entry that comes alone never waits. None bears on safety: it is as if
@@ -139,8 +139,12 @@ func (g *Group) syncGap() time.Duration {
 	return boundGap(nearest / 2)
 }
 
-// gathers reports whether the entries that a follower is owed should wait for more.
+// gathers reports whether the entries that a follower is owed should wait for more. A voter's never do:
+// if the leader died, the survivors' logs would end differently, which costs the next leader two round trips.
 func (g *Group) gathers(m *Member, f *follower) bool {
+	if m.Voter {
+		return false
+	}
 	gap := g.gapFor(g.options.Peers.RTT(m.Node))
 	if f.isRead(m) {
 		// They go with the next notice, and soon enough to be decoded before their own.

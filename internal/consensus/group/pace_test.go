@@ -12,7 +12,7 @@ import (
 
 const nearRTT, farRTT, paceStep = 10 * time.Millisecond, 100 * time.Millisecond, 100 * time.Microsecond
 
-// busyGroup is a leader a, a near voter b and a far one c, whose messages take their time.
+// busyGroup is a leader a, a near voter b, a far one c and a far learner d, whose messages take their time.
 type busyGroup struct {
 	*cluster
 	travelling []delayed
@@ -35,8 +35,10 @@ type tally struct {
 
 func newBusyGroup(t *testing.T, read ...id.Node) *busyGroup {
 	b := &busyGroup{cluster: &cluster{t: t, version: version.NewGate(version.Newest)}, read: read}
-	b.form(1, []id.Node{"a", "b", "c"}, nil, nil)
-	b.node("b").distance, b.node("c").distance = nearRTT, farRTT
+	b.form(1, []id.Node{"a", "b", "c"}, nil, []id.Node{"d"})
+	b.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+	b.runFor(time.Second, b.settle)
+	b.node("b").distance, b.node("c").distance, b.node("d").distance = nearRTT, farRTT, farRTT
 	b.write(unreadAfter+time.Second, time.Millisecond)
 	return b
 }
@@ -47,7 +49,7 @@ func (b *busyGroup) write(length, interval time.Duration) {
 		map[id.Node]int{}, map[id.Node]int{}, map[id.Node]int{}, map[id.Index]time.Duration{}, map[id.Node]time.Duration{},
 	}
 	for passed := time.Duration(0); passed < length; passed, b.now = passed+paceStep, b.now+paceStep {
-		if passed%interval == 0 {
+		if passed%interval == 0 && b.node("a").group != nil {
 			b.node("a").step(func(g *Group) {
 				testkit.Check(b.t, g.Propose(b.now, g.term, []byte("entry")))
 				b.proposedAt[g.log.Last()] = b.now
@@ -106,15 +108,17 @@ func atMost[T int | time.Duration](t *testing.T, what string, got, limit T) {
 }
 
 func TestBatchesDelayNoCommitAndNoCopyThatIsRead(t *testing.T) {
-	b := newBusyGroup(t, "b", "c")
+	b := newBusyGroup(t, "b", "c", "d")
 	b.write(time.Second, time.Millisecond)
 	const rounding = 2 * paceStep
 	atMost(t, "a commit", b.slowest["a"], nearRTT+rounding)
 	atMost(t, "the near copy's lag", b.slowest["b"], nearRTT+nearRTT/2+rounding)
-	atMost(t, "the far copy's lag", b.slowest["c"], nearRTT+farRTT/2+rounding)
 	atMost(t, "the leader's syncs", b.syncs["a"], 210)
-	atMost(t, "the far copy's syncs", b.syncs["c"], 110)
-	atMost(t, "messages to the far copy", b.messages["c"], 1010)
+	for _, far := range []id.Node{"c", "d"} {
+		atMost(t, "a far copy's lag", b.slowest[far], nearRTT+farRTT/2+rounding)
+		atMost(t, "a far copy's syncs", b.syncs[far], 110)
+	}
+	atMost(t, "messages to the far learner", b.messages["d"], 1010)
 }
 
 func TestUnreadCopiesWorkInBatchesUntilTheyAreRead(t *testing.T) {
@@ -123,8 +127,10 @@ func TestUnreadCopiesWorkInBatchesUntilTheyAreRead(t *testing.T) {
 	atMost(t, "a commit", b.slowest["a"], nearRTT+2*paceStep)
 	atMost(t, "messages to the near copy", b.messages["b"], 1010)
 	atMost(t, "its batches", b.applies["b"], 55)
-	atMost(t, "messages to the far copy", b.messages["c"], 110)
-	atMost(t, "its lag", b.slowest["c"], nearRTT+farRTT/2+maxGap+unreadGap+time.Millisecond)
+	atMost(t, "messages to the far voter", b.messages["c"], 1010)
+	atMost(t, "its lag", b.slowest["c"], nearRTT+farRTT/2+unreadGap+time.Millisecond)
+	atMost(t, "messages to the far learner", b.messages["d"], 110)
+	atMost(t, "its lag", b.slowest["d"], nearRTT+farRTT/2+maxGap+unreadGap+time.Millisecond)
 
 	near := b.node("b")
 	for !near.group.pace.applyWaits {
@@ -140,9 +146,23 @@ func TestAFarVoterStopsGatheringOnceItIsNeeded(t *testing.T) {
 	b := newBusyGroup(t)
 	b.crash([]id.Node{"b"})
 	b.write(3*farRTT, time.Millisecond)
-	atMost(t, "a commit just after the crash", b.slowest["a"], farRTT+2*maxGap+2*paceStep)
+	atMost(t, "a commit just after the crash", b.slowest["a"], farRTT+maxGap+2*paceStep)
 	b.write(time.Second, time.Millisecond)
 	atMost(t, "a later commit", b.slowest["a"], farRTT+2*paceStep)
+}
+
+// Only voters whose logs end alike can infer the last commit, and elect one that starts its app at once.
+func TestABusyLeadersSuccessorNeedsNoCommitOfItsOwnToStart(t *testing.T) {
+	b := newBusyGroup(t)
+	b.write(maxGap/2, time.Millisecond)
+	b.node("a").group = nil
+	b.write(farRTT, time.Hour) // What has left still arrives.
+	b.announce([]id.Node{"a"})
+	lostAt, successor := b.now, b.node("b").group
+	for successor.copy.led == 0 && b.now < lostAt+time.Second {
+		b.write(paceStep, time.Hour)
+	}
+	atMost(t, "the time until it may start", b.now-lostAt, nearRTT+farRTT+time.Millisecond)
 }
 
 func TestNothingIsLeftWaitingWhenEntriesStop(t *testing.T) {
@@ -157,7 +177,9 @@ func TestNothingIsLeftWaitingWhenEntriesStop(t *testing.T) {
 		}
 	}
 	b.write(time.Second, time.Hour)
-	atMost(t, "the far copy's lag for an entry that comes alone", b.slowest["c"], nearRTT+farRTT/2+unreadGap)
+	for _, far := range []id.Node{"c", "d"} {
+		atMost(t, "a far copy's lag for an entry that comes alone", b.slowest[far], nearRTT+farRTT/2+unreadGap)
+	}
 }
 
 func TestNoMessageIsRoutineWhileItCouldCauseOldEntriesToBeRead(t *testing.T) {
