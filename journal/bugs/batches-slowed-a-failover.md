@@ -12,3 +12,6 @@ The successor needed a commit of its own, and the far voter rejected its first a
 **Cost.** An unread far voter gets a message for each entry, and not one in 10 ms. One that is read also gets each commit's notice, as in 0.4.0. The CPU for that was not measured.
 
 **Tests.** `TestABusyLeadersSuccessorNeedsNoCommitOfItsOwnToStart`.
+
+The fix changed every simulated run, and none of the hundred fixed seeds then found the planted bug "a primary follows a failed one without a barrier". Of 400 other seeds, 22 did.
+So a simulated primary now also fails just after proposing an entry that a stalled link holds up. With that, 43 of 300 seeds find the bug.

@@ -289,6 +289,8 @@ func (p *primary) ship() error {
 	}
 	if p.w.storm && p.w.oneIn(100) { // It fails while this entry is in flight.
 		p.w.after(p.w.upTo(time.Millisecond), func() { p.w.failPrimary(p.n) })
+	} else if p.w.storm && p.w.oneIn(200) { // The entry is still in flight when the next one could start.
+		p.w.failPrimaryBeforeCommit(p.n)
 	}
 	if p.n.propose(p.term, data) != nil && p.n.group != nil && p.n.member.primary == p {
 		p.n.member.failPrimary()
