@@ -79,6 +79,8 @@ func (s *scene) do(verb, arg string) {
 		s.Committed(s.now, 0, cmp.Or(id.Version(version), s.newest))
 	case "revealed":
 		s.said = append(s.said, fmt.Sprint(s.Revealed(s.committed), " of ", s.committed))
+	case "applied": // what a read needs of a member that has applied all, and has yet to tell the pipeline
+		s.said = append(s.said, fmt.Sprint(s.Revealed(s.newest), " of ", s.newest))
 	case "live":
 		s.hasLiveReaders = true
 	case "hurry":

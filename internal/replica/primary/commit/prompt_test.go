@@ -25,6 +25,7 @@ func TestAPromptCutListsTheRunningWritesAndRevealsNothing(t *testing.T) {
 		write b2
 		burst      -> record c as running, seal promptly
 		sealed
+		applied    -> 2 of 2
 		commit
 		revealed   -> 1 of 2
 		finish c   -> record c, seal quietly
