@@ -215,7 +215,8 @@ func TestAWriteThatHangsAmidItsBodyCountsAsKept(t *testing.T) {
 			t.Fatalf("the write seems over, with %v", err)
 		}
 		gaveUp := time.Now()
-		if <-abandoned.Left; !abandoned.IsKept || time.Since(gaveUp) != LongestWrite {
+		<-abandoned.Left
+		if !abandoned.IsKept || time.Since(gaveUp) != LongestWrite {
 			t.Errorf("it seems over after %v", time.Since(gaveUp))
 		}
 	})

@@ -149,9 +149,9 @@ func TestAStreamOfOneClientsHangingWritesCostsOthersNothing(t *testing.T) {
 		defer func() { r.primary.Stop(); <-time.After(time.Minute) }()
 		r.expectService(5 * time.Second) // The app is no longer new.
 		go func() {
-			for i := range 400 {
+			for i := range 4000 {
 				r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/hang", fmt.Sprint("hang ", i))
-				<-time.After(time.Second / 10)
+				<-time.After(time.Second / 100)
 			}
 		}()
 		for began := time.Now(); time.Since(began) < 80*time.Second; <-time.After(time.Second) {

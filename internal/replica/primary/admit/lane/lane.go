@@ -57,6 +57,8 @@ type Lane[T any] struct {
 	slowdown slowdown
 	// refusalsDue adds up the share of each newcomer that is to be refused.
 	refusalsDue float64
+	// greediest had the most requests in the app when it was last given a place.
+	greediest string
 }
 
 // New returns a lane for an app that must answer each request within deadline.
@@ -140,7 +142,7 @@ func (c *Lane[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted boo
 		return t, false
 	case !open, c.isHogged():
 		return nil, false
-	case c.limit.hasRoom():
+	case c.limit.hasRoom(), c.hasRoomBesideGreediest(t.Client):
 	case now < c.limit.probeAt():
 		c.limit.round.reached = true
 		return nil, false
@@ -154,7 +156,18 @@ func (c *Lane[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted boo
 	c.waiting.Serve(&t.place)
 	c.noteGone(t)
 	c.limit.admit(now, t)
+	if c.waiting.Serving(t.Client) > c.waiting.Serving(c.greediest) {
+		c.greediest = t.Client
+	}
 	return t, true
+}
+
+// hasRoomBesideGreediest leaves out a client that has more than the limit in the app. Its requests are likely to hang,
+// so the places that they take would not come free in time for another's.
+func (c *Lane[T]) hasRoomBesideGreediest(client string) bool {
+	all, greedy := len(c.limit.running), c.waiting.Serving(c.greediest)
+	isHanging := greedy > max(c.limit.allowed, usualLimit)
+	return isHanging && client != c.greediest && all-greedy < c.limit.allowed && all < MaxRunning
 }
 
 // isHogged reports whether the client whose turn it is has all that one may have inside the app.
