@@ -20,7 +20,7 @@ A wake alone takes about 100 ms, nearly all of it CPU. In a storm of 150 (`perf 
 
 That first process takes 16 ms to initialize 332 of the program's packages, and then makes about 2,500 system calls for 46 mounts. No part stands out.
 The guess that its first collection was half of the 16 ms was wrong: `GOGC=off` saves 0.5. Go initializes packages in the order of their names, so `entrance` cannot come any sooner.
-**Starts were not made cheaper.** That needs a small program of its own in place of libcontainer's. [Dozing](dozing.md) avoids most of them instead.
+**Starts were not made cheaper.** That needs a small program of its own in place of libcontainer's. [Dozing](dozing.md) avoids them instead, where a spec asks for it.
 
 So the floor for a storm is the wakes' CPU divided by the idle cores. What can be won is that nobody else waits behind them.
 
@@ -28,7 +28,7 @@ So the floor for a storm is the wakes' CPU divided by the idle cores. What can b
 
 | | |
 |---|---|
-| **Wakes are paced** (`fair.Pacer`) | A node runs one for every four processors, and more only while processors are idle, which it measures every 50 ms. A turn lasts from the mount until the app is healthy. It lapses after 1 to 4 s, the later the more apps are still starting. The start of a service that was in use, as in a failover, does not queue. Opening a copy is paced likewise. |
+| **Wakes are paced** (`fair.Pacer`) | A node runs one for every two processors, and more only while processors are idle, which it measures every 50 ms. A turn lasts from the mount until the app is healthy. It lapses after 1 to 4 s, the later the more apps are still starting. [None waits more than 10 s](bugs/a-wake-waited-until-it-was-refused.md). The start of a service that was in use, as in a failover, does not queue. Opening a copy is paced likewise. |
 | **A start gives way** (`container/giveway.go`) | While six or more wakes wait, each has a time slice of 20 ms until it is healthy, so any thread that wakes may preempt it. At first every start did, which a failover on a busy machine cannot afford. This needs Linux 6.12. |
 | **Members rejoin in turn** | After a node's start, four at a time, and more while processors are idle. One that a request or a peer asks for goes at once, and so does one that has jobs or never sleeps. On a busy machine the others also wait, up to 5 s, for apps that are starting. |
 | **A silent peer lingers** (`peer/silence.go`) | It is down after the same 600 ms, and its calls and streams end, because a failover waits for that. Its heartbeats and messages stay connected for 1.8 s more. So a node that was late finds its peers as it left them, and is up again at its first pong. |
@@ -73,10 +73,29 @@ No node was taken for down in those runs, so lingering and the wait for a quorum
 
 **The wakes pay for the others, and by more than they should.** The processors were 97% busy, and the nodes used 186 ms for each wake, against 80. A slow storm feeds itself: 300 leaders and their requests poll while they wait, the load beside them runs for longer,
 and the first to be woken fall asleep again after 10 s. Those were not told apart. The next step is to queue a wake before its leader opens, with its request parked.
-Without giving way, the wakes took 10.4 and 22.6 s, and the others' p99 was 213 ms. With twice the places they took 16.9 and 29.6 s. So neither explains it, and the cause is not known. The gateway's choosing among members for waiting requests was 5% of the profile.
+Without giving way, the wakes took 10.4 and 22.6 s, and the others' p99 was 213 ms. With twice the places they took 16.9 and 29.6 s. So neither explains it alone: see [below](#why-the-wakes-were-slow). The gateway's choosing among members for waiting requests was 5% of the profile.
 
 **The full size was not measured.** Twelve nodes with 1,000 services collapsed on four cores, with some 400 downs in every 10 s, before any storm. The cause was the development cluster's relay. It had a session's weight against 48 for the nodes, got an eighth of a core,
 and so silenced every link. Its threads' priority changed nothing, because the kernel shared by session. With the session's raised in that same run, it took most of a core, and downs fell to 10 to 30 in 10 s. It now goes first where nodes outnumber the processors, except on cgroup v2.
 The collapse of 0.4.0 may have had the same cause. That run also shows what is left of the loop: 5,600 downs brought 12,900 elections, most of them in groups that slept. Those need not heed a peer that only lingers.
 
 The benchmark's first audit found bookings missing. It had read without a session's token, which allows an old copy. With the token, none was missing in any run.
+
+## Why the wakes were slow
+
+A review found two causes, of which the first hid the second.
+
+1. **A request that the primary held looked for another target every 10 ms.** So 300 woke 30,000 times a second, and the cost of a storm grew with the square of its size: the nodes used 95 ms for each of 100 wakes, and 152 ms for each of 200.
+   0.4.0 polled too, but not for long. Such a request now looks after a quarter of its age, and at least every 250 ms. Its answer does not wait for a look. The test of a 10 s start allows 150 looks.
+2. **The pacer stayed at its floor,** because other work left no processor idle. That was one wake at a time on four cores, which also waits for its probes and its commit. The floor is now twice that.
+
+`-storm-nodes 3 -storm-services 400 -storm-rate 50 -storm-seeds 1 -storm-phases wake`, on four cores that a whole run of the tests also used. One run each, so these are rough. The last had a quieter machine, as its lone wake shows.
+
+| | 200 wakes: median; worst | The nodes' CPU for each | The others: median; p99 | A wake alone |
+|---|---|---|---|---|
+| 0.4.0 | 3.1; 6.4 s | 79 ms | 21; 727 ms | 147 ms |
+| Paced | 9.3; 20.0 s | 152 ms | 18; 520 ms | 181 ms |
+| And held requests rest, and no wait passes 10 s | 6.8; 13.6 s | 97 ms | 12; 153 ms | 146 ms |
+| And twice the floor | 4.9; 9.7 s | 79 ms | 10; 103 ms | 98 ms |
+
+**Wakes on a busy machine are still slower than at 0.4.0,** which took the processors from its neighbours. The profile is now flat. The pacer counts work of a low priority as busy, and could take that time too.

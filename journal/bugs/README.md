@@ -825,6 +825,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Names of litter hid data](litter-hid-data.md)
 - [A save missed a record that was already shown](a-save-missed-a-record-that-was-shown.md)
 - [A dozing app had not saved](a-dozing-app-had-not-saved.md)
+- [A wake waited until it was refused](a-wake-waited-until-it-was-refused.md)
 - [A sick app looked well](a-sick-app-looked-well.md)
 - [Load passed for sickness](load-passed-for-sickness.md)
 - [A deploy waited for a start that never ended](a-deploy-waited-for-an-endless-start.md)

@@ -30,7 +30,7 @@ func (s *instanceStarts) enter(ctx context.Context, name string, busyness func()
 
 const (
 	// wakesShare is the part of a node's processors, one in so many, that wakes get however busy it is.
-	wakesShare = 4
+	wakesShare = 2
 	// leastCrowd is how many must be waiting for a wake to give way to other work.
 	leastCrowd = 6
 	// A wake keeps its turn until its app is healthy, but for no more than wakePatience for each that is starting in
