@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -70,6 +71,12 @@ func (s *supervisor) awaitReady(ctx context.Context, m *machine, config credenti
 	return m.await(ctx, func() error {
 		if err := m.checkHealth(ctx); err != nil {
 			return err
+		}
+		// A member of the catalog that starts late begins a roll call, during which no new node's cache counts as whole.
+		if seal, err := client.CatalogSeal(ctx); err != nil {
+			return err
+		} else if seal.Sealed {
+			return errors.New(seal.Problem)
 		}
 		nodes, err := client.Nodes(ctx)
 		up := 0

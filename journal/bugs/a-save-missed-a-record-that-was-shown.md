@@ -8,4 +8,7 @@
 
 **Fix.** A save first waits for the records that are between the two.
 
+**That was not all.** The test failed again with this fix. A member of a new catalog that starts after the others begins a roll call, and a node that first reads the catalog meanwhile does not mark its cache as whole.
+Such a cache is not used while the catalog is away. `dev up` now waits for that roll call to end. This too was found by reading, and fits without having been reproduced.
+
 Test: `TestASaveCoversARecordFromTheMomentThatItIsShown`.
