@@ -13,6 +13,8 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/container/entrance"
+
 	"github.com/driftwell/driftwell/internal/container/outbound"
 )
 
@@ -30,7 +32,7 @@ const (
 type bundle string
 
 func (b bundle) path(name string) string { return filepath.Join(string(b), name) }
-func (b bundle) root() string            { return b.path("root") }
+func (b bundle) root() string            { return b.path(entrance.RootDir) }
 func (b bundle) scratch(i int) string    { return b.path("scratch/" + strconv.Itoa(i)) }
 
 // create makes the bundle, with the container's image and state mounted in it.
@@ -43,7 +45,7 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 	if err := unix.Mount("driftwell", string(b), "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("mount a tmpfs at %s: %w", b, err)
 	}
-	for _, name := range []string{"root", "additions", "upper", "work", "scratch"} {
+	for _, name := range []string{entrance.RootDir, entrance.PorchDir, "additions", "upper", "work", "scratch"} {
 		if err := errors.Join(makeDir(b.path(name), 0o755), u.give(b.path(name), 0, 0)); err != nil {
 			return err
 		}

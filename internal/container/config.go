@@ -17,6 +17,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/container/entrance"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/container/outbound"
 )
@@ -258,7 +259,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		CgroupName:   c.name,
 		NoNewKeyring: true,
 		Spec: &specs.Spec{
-			Root:     &specs.Root{Path: c.bundle.root()},
+			Root:     &specs.Root{Path: c.bundle.path(entrance.PorchDir)},
 			Hostname: config.hostname(),
 			Process:  &specs.Process{NoNewPrivileges: true, OOMScoreAdj: &score, Capabilities: granted},
 			Mounts:   c.bundle.mounts(config, c.etcFiles()),

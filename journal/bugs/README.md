@@ -837,3 +837,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A neighbour's files froze an idle app](a-neighbours-files-froze-an-idle-app.md)
 - [Automatic readers trusted too much](automatic-readers-trusted-too-much.md)
 - [Batches slowed a failover](batches-slowed-a-failover.md)
+- [A container's start could freeze its node for good](a-start-froze-its-node.md)

@@ -32,6 +32,15 @@ const RelayedCalls = "relayed"
 // firstExtraFile is where a copier finds its listener, and where a container's process may find a socket to the node.
 const firstExtraFile = 3
 
+// A container's bundle has its root at RootDir, but libcontainer is told of PorchDir, which is empty.
+//
+// Libcontainer changes to that directory between vfork and exec. Were it the root, that could wait for the node to
+// serve the root's layer, while the node's collector waits for the vfork to end, and the node would stop for good.
+const (
+	RootDir  = "root"
+	PorchDir = "porch"
+)
+
 // Steps is what a process is to do to itself.
 type Steps struct {
 	Limits      []configs.Rlimit
@@ -70,10 +79,26 @@ func enter() error {
 	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, timerSlackNanos, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
+	if os.Getenv("_LIBCONTAINER_INITTYPE") == "standard" {
+		if err := bringRoot(); err != nil {
+			return err
+		}
+	}
 	if kind, _ := unix.GetsockoptInt(firstExtraFile, unix.SOL_SOCKET, unix.SO_TYPE); kind != unix.SOCK_DGRAM {
 		return reaper.Install(firstExtraFile)
 	}
 	return errors.Join(reaper.Install(firstExtraFile+1), confineSelf())
+}
+
+// bringRoot mounts the root on [PorchDir], where a container's first process begins, in its own namespace alone.
+func bringRoot() error {
+	if err := unix.Mount("", "..", "", unix.MS_SLAVE|unix.MS_REC, ""); err != nil {
+		return fmt.Errorf("detach the bundle from the node's mounts: %w", err)
+	}
+	if err := unix.Mount("../"+RootDir, ".", "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+		return fmt.Errorf("mount the container's root: %w", err)
+	}
+	return nil
 }
 
 // confineSelf is the other side of startProcess in package container.
