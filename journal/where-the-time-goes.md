@@ -80,3 +80,41 @@ Every copy wrote 32 MB/s to its disk at the peak, which kept that busy for a qua
 ## After the first work on speed
 
 **The question for separate machines.** Responses now leave with prompt cuts, followers work in batches, and a backlog waits behind one window. Each was timed on one machine. Which stages of the same day have shrunk, and does a primary on a starved host still collapse?
+
+The same day on fresh machines, an hour later, at the commit "journal: record the storm beside 0.4.0, and what pacing costs". That is before the reviews' fixes, of which two cost a little: voters get no batches, and a prompt cut lists at most four writes.
+Both faults came on time. A machine that was struck dropped its routes to the others, and at the power loss its node was also killed. The bare container's run failed at its start, by a mistake in its set-up.
+
+**No promise was broken, and all 8.2 million requests were answered. The mean was 21.7 ms, and the score 125 ms.** The generator was 1.3 ms late at p99, so the waits count.
+The mean is 1.6 times its limit, and 0.25 of the best site's network time, where the target is 0.18. Writes resumed 1.25 and 1.18 s after the faults, and four moves stopped them for at most 343 ms.
+
+**These hosts were calmer, so this is no fair comparison with the first day.** The fairest stretch is Europe's peak, whose primary lost 6% of its time then and 3% now. At 570 s a write's median excess was 24.6 ms and is 11.4, and its p99 was 75 and is 37.
+
+| Mean, in ms | Excess | Against the limit | Far copy | Sent late | Retrying | Client's trip | Forwarding | Queue | App | Commit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **Reads:** typical | 4.5 | 1.7× | 0 | 0.1 | 0 | 2.5 | 1.1 | 0.1 | 0.6 | 0 |
+| 90 to 99% | 26 | | 1 | 0 | 0 | 11 | 8 | 3 | 3 | 0 |
+| The slowest 1% | 149 | | **42** | 0 | 3 | **33** | **36** | **29** | 6 | 1 |
+| **Writes:** typical | 9.6 | 3.0× | | 0.2 | 0 | 2.9 | 1.1 | 0.6 | 1.0 | **3.8** |
+| 90 to 99% | 48 | | | 0 | 0 | 9 | 9 | 4 | 4 | **22** |
+| The slowest 1% | 167 | | | 0 | 10 | **35** | **47** | 20 | 8 | **49** |
+
+Of seven full copies, half had ended after 95 s, and the last after 170 s, against a limit of 69.
+
+| Percent of the time | Computing | Waiting for the disk | Withheld | Idle | Cores: node; app | Sent, Mbit/s |
+|---|---|---|---|---|---|---|
+| **Europe's peak, 500 to 598 s:** the primary | 55 | 2 | 3 | 41 | 2.2; 1.3 | 74 |
+| the near copy | 29 | 2 | 6 | 64 | 1.2; 0.6 | 30 |
+| each of three far copies | 13–16 | 1–2 | 3–19 | 64–83 | 0.7–0.8; 0.1 | 3–4 |
+| **670 to 690 s, with a p99 of 200 to 460 ms:** the primary | 45 | 2 | 0 | 54 | 1.8; 1.2 | 71 |
+| its near voter, which was also being given a copy | 30 | 2 | **54** | 15 | 1.8; 0.4 | 36 |
+| **1,670 to 1,690 s, with 140 to 260 ms:** the primary | 45 | 1 | **19** | 33 | 2.0; 1.2 | 55 |
+| the other gateway at its site | 12 | 0 | **48** | 40 | 0.5; 0 | 18 |
+
+### What stands in the way
+
+1. **The tail is still a slower machine, but no longer only the primary's.** Three quarters of the slowest 1% were due away from the start, the faults and the moves. In the two spells above it was the near voter, and then a gateway.
+   The client's trip and forwarding, which a starved gateway lengthens, are half of the tail. A gateway that limps could fail its health check while its neighbour is calm, and a second near voter would hide a slow one.
+2. **A copy was built on the only near voter,** which had little room left for that.
+3. **A fifth of the slowest reads had no near copy yet.**
+4. **The node still takes 1.6 times the CPU of the app and its reader,** and a far copy 0.7 of a core. No primary was starved by more than a fifth in the stretches that were looked at, so this day does not show whether one would still collapse.
+5. **The planner moved the primary to New York for 19 s,** with 9% of the requests there, on its way from Tokyo to Paris. That cost one more stop of writes.
