@@ -24,6 +24,9 @@ var rules = []struct {
 	{"internal/gateway/balance", "the balancer is pure", []string{"internal/exchange", "internal/peer"}},
 	{"internal/control/mover", "the mover is pure", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
 	{"internal/control/placement", "the planner is pure, so that it can be simulated", []string{"internal/consensus", "internal/replica", "internal/control/catalog", "net"}},
+	{"internal/control/capacity", "accounts are pure, so that they can be simulated", []string{
+		"internal/consensus", "internal/control/catalog", "net",
+	}},
 	{"internal/control/", "control says what should be, and knows members only by their answers", []string{"internal/replica", "internal/admin"}},
 	{"internal/replica/", "a member's parts know nothing of the host that puts them together", []string{"internal/replica ", "internal/gateway", "internal/admin"}},
 	{"internal/replica/lifecycle", "the lifecycle only decides, so that it can be simulated", []string{"internal/replica/", "internal/consensus", "internal/control", "internal/state", "internal/disk", "internal/peer"}},
