@@ -77,10 +77,10 @@ The copies end. Over six hours (`-length 6h`, seed 11), reserving made two an ho
 
 - **The cost alone** ends full disks, and takes a third or more off the worst heir on 70 sites. It cannot balance CPU, since nobody knows at a founding which service will be busy.
 - **Shedding** of any kind balances. Planners reach as good a balance as the node does.
-- **The node's choice** gets there with a third of the planners' copies or fewer, except at 85% busy, where it is up to a half.
+- **The node's choice** gets there with a fifth to a half of the planners' copies.
 - **Reservations** halve the copies again where many nodes want the same few targets, as on 32 machines. **On 70 sparse sites they gain nothing,** and one seed made half as many again.
 
-**What it costs.** A write's delay rises by 1 to 5 ms, because primaries and backups leave the nearest site. The main job allows 10 ms in all, so `delayPrice` must be checked against it.
+**What it costs.** A write's delay rises by 1 to 6 ms, because primaries and backups leave the nearest site. The main job allows 10 ms in all, so `delayPrice` must be checked against it.
 At 85% busy on four sites no placement survives a site's loss, and the worst heir stays above 140%.
 
 ## What failed
