@@ -15,9 +15,9 @@ func TestBoundsAContainerStartsWhileTheNodeCollectsGarbage(t *testing.T) {
 		t.Skip("it needs -full-size")
 	}
 	c := rig.UpWith(t, devcluster.Options{
-		Topology: rig.Sites(4*time.Millisecond, opsEurope...), Extra: devcluster.Extra{Env: []string{"GOGC=30"}},
+		Topology: rig.Sites(4*time.Millisecond, opsEurope...), Extra: devcluster.Extra{Env: []string{"GOGC=20"}},
 	})
-	s := c.Deploy(kioskSpec("kiosk"), "--primary", "london")
+	s := c.Deploy(kioskSpec("kiosk").With(rig.Spec{"resources": rig.Spec{"disk": "64MiB"}}), "--primary", "london")
 	file := filepath.Join(t.TempDir(), "backup")
 	s.Expect("200", "london-1", "POST /spread", "")
 	s.Expect("200", "london-1", "POST /report?mib=400", "") // Indexing this makes garbage as the app starts.
