@@ -57,7 +57,11 @@ func TestEachAppIsRedeployedAndRestored(t *testing.T) {
 			backup := filepath.Join(t.TempDir(), "backup")
 			c.Run("backup", e.name, backup)
 			c.Run("delete", e.name, "--yes")
-			c.Run("restore", backup)
+			restore := []string{"restore", backup}
+			if file, ok := service.Spec["secrets"].(string); ok { // A backup holds none.
+				restore = append(restore, "--secrets", file)
+			}
+			c.Run(restore...)
 			users.readEverything(service.Primary(), "")
 		})
 	}
