@@ -42,6 +42,17 @@ do only what the official ones do, and no longer remove PostgreSQL's lock file o
 `driftwell check` finds Webdis, PocketBase and DokuWiki fit for `readers: snapshot`, as their specs say. For DokuWiki it reaches only a login, since a
 sample cannot take a token from HTML. It therefore recommends `live` there, which a changed page would demote.
 
+## With replicated layers and cached listings
+
+CI does not run these apps, so a part of `make test-examples` was run by hand for 0.5.0, once, on four crowded cores. No spec had to change.
+
+- Webdis, DokuWiki, Miniflux, PocketBase, Node-RED, WordPress with MariaDB, Django, Rails, PostgreSQL and Redis each passed a power loss and a move.
+- PostgreSQL passed its 221 regression tests and the record of transactions under `hold: sync`, and started again at its quota.
+- All five ordinary servers gave each client its own answer, and `check` passed its test with all six apps.
+- One test was out of date. It restored WordPress without `--secrets`, though `init --compose` now moves passwords there.
+
+Not run: MQTT, SSH, gRPC, Node-RED's editor, `check` of the databases, most of the stores and redeploys, the other records of transactions, and `TENANT=1`.
+
 ## Compose files
 
 `internal/compose` uses Compose's own library, for its variables, `extends` and `include`. That brought five small modules. Three of its steps are bounded from
