@@ -13,4 +13,4 @@ A restore of 400 MiB makes garbage at just that moment, but any start of a prima
 **Fix.** Libcontainer is told of an empty directory beside the root. The container's first process mounts the root there once it has been executed (`container/entrance`).
 Warming the attributes beforehand would only have narrowed the window, since a reader's mount invalidates them at any time.
 
-Tests: `TestLibcontainerIsGivenNoDirectoryThatTheNodeMayServe`, and with `-full-size`, `TestBoundsAContainerStartsWhileTheNodeCollectsGarbage`.
+Tests: `TestLibcontainerIsGivenNoDirectoryThatTheNodeMayServe`, and with `-full-size`, `TestBoundsAContainerStartsWhileTheNodeCollectsGarbage`, which failed two runs of three before the fix and none of three after.
