@@ -150,6 +150,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Proving a key unused](unused-keys.md) | When may a directory that has gone back let a key begin empty? |
 | [Shares in the catalog](shares.md) | How do limits that span several records hold against deploys that race? |
 | [An instance for each key](instances.md) | How does each key get its own group, with no record in the catalog? |
+| [A record of what clients met](request-record.md) | What may a gateway keep of a slow request, and at what cost? |
 | [The dashboard, `init` and the schema](dashboard.md) | How does a browser get in, and a fleet fit on a page? |
 
 | Evidence | |

@@ -166,8 +166,8 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Services:",
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
-		newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(), newEventsCommand(), newQueueCommand(),
-		newProxyCommand(), newJobsCommand(), newInstancesCommand(), newCreateCommand(),
+		newListCommand(), newStatusCommand(), newLogsCommand(), newRequestsCommand(), newExecCommand(), newEventsCommand(),
+		newQueueCommand(), newProxyCommand(), newJobsCommand(), newInstancesCommand(), newCreateCommand(),
 		newPowerCommand(release.Restart), newPowerCommand(release.Stop), newPowerCommand(release.Start),
 		newBackupCommand(), newRestoreCommand(), newForkCommand(), newArchiveCommand(),
 		newExportCommand(), newSalvageCommand(), newVerifyCommand(),

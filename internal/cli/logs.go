@@ -2,7 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"math"
 	"time"
 
@@ -10,10 +9,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/applog"
-	"github.com/driftwell/driftwell/internal/notify"
 )
-
-const followInterval = 500 * time.Millisecond
 
 // logReader reads one service's log, each line once.
 type logReader struct {
@@ -30,23 +26,19 @@ func newLogsCommand() *cobra.Command {
 	}
 	follow := cmd.Flags().BoolP("follow", "f", false,
 		"keep printing, across moves and failovers; with --json, one object to a line")
-	since := cmd.Flags().String("since", "", "begin at this `time`: RFC 3339, or a duration ago, such as 10m")
+	cmd.Flags().String("since", "", "begin at this `time`: RFC 3339, or a duration ago, such as 10m")
 	tail := cmd.Flags().UintP("tail", "n", 0, "begin this many `lines` before the end (default: all that is kept)")
 	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
-		var from admin.MomentRequest
-		if cmd.Flags().Changed("since") {
-			if from, err = parseTimeFlag("since", *since); err != nil {
-				return err
-			} else if from.Ago != nil {
-				from.At = time.Now().Add(-*from.Ago)
-			}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		since, err := sinceFlag(cmd)
+		if err != nil {
+			return err
 		}
 		if !cmd.Flags().Changed("tail") {
 			*tail = math.MaxUint
 		}
 		r := logReader{cmd, client, args[0], *asJSON, applog.Seen{}}
-		lines, err := r.next(from.At, *tail)
+		lines, err := r.next(since, *tail)
 		if err != nil {
 			return err
 		}
@@ -56,7 +48,7 @@ func newLogsCommand() *cobra.Command {
 		if err := r.print(lines); err != nil || !*follow {
 			return err
 		}
-		return r.follow()
+		return keepFollowing(cmd, func() ([]newLine, error) { return r.next(time.Time{}, math.MaxUint) }, r.print)
 	})
 	return cmd
 }
@@ -81,28 +73,6 @@ func (r logReader) next(since time.Time, tail uint) ([]newLine, error) {
 	}
 	count := uint(len(fresh))
 	return fresh[count-min(count, tail):], err
-}
-
-// follow outlasts an outage of the cluster, but not the service or the token.
-func (r logReader) follow() error {
-	for reachable := true; notify.Sleep(r.cmd.Context(), followInterval); {
-		lines, err := r.next(time.Time{}, math.MaxUint)
-		switch failure, _ := errors.AsType[*admin.Error](err); {
-		case r.cmd.Context().Err() != nil:
-			return nil
-		case failure != nil && failure.Code == admin.Unavailable:
-			if reachable {
-				note(r.cmd, "Waiting for the cluster: %v", err)
-			}
-		case err != nil:
-			return err
-		}
-		reachable = err == nil
-		if err := r.print(lines); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (r logReader) print(lines []newLine) (err error) {

@@ -26,6 +26,6 @@ func (v *clientRequest) serveByBody(route spec.Route) *problem {
 		v.early.bytes, _ = body.Bytes() // Without them it is a write.
 	}
 	route = route.Given(v.r, v.early.bytes)
-	v.seen = observe(v.svc, route, v.r)
+	v.seen = observe(v.cfg, v.svc, route, v.r)
 	return v.serveRouted(route)
 }

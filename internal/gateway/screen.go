@@ -41,7 +41,7 @@ func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 		return nil
 	}
 	if g.cfg.Observe != nil {
-		seen := observe(svc, route, r)
+		seen := observe(&g.cfg, svc, route, r)
 		seen.Status, seen.Code, seen.Unanswered = http.StatusServiceUnavailable, exchange.Overloaded, true
 		g.cfg.Observe(seen)
 	}

@@ -49,7 +49,7 @@ func (v *clientRequest) begin() *problem {
 
 // serve relays the app's answer, or returns the problem to give instead.
 func (v *clientRequest) serve(route spec.Route) *problem {
-	v.seen = observe(v.svc, route, v.r)
+	v.seen = observe(v.cfg, v.svc, route, v.r)
 	if p := v.begin(); p != nil {
 		return p
 	}
@@ -105,6 +105,7 @@ func (v *clientRequest) serveRouted(route spec.Route) *problem {
 // respond takes over the app's answer. A stream is relayed later, once the request has been counted.
 func (v *clientRequest) respond(answer *exchange.Answer, took time.Duration) {
 	v.seen.Status, v.seen.AppAnswered, v.seen.BesideApp = answer.Status, true, took-answer.Timing.App
+	v.seen.facts.noteAnswer(answer, took)
 	v.setHead(answer, took)
 	if answer.Stream != nil {
 		v.stream = answer
@@ -170,6 +171,7 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 func (v *clientRequest) newDelivery(req *exchange.Request) *delivery {
 	d := newDelivery(v.cfg, v.isolation, v.svc, v.state, req)
 	d.endsWithClient, d.turn = v.r.ProtoMajor > 1, v.turn
+	v.seen.facts.delivery = d
 	if v.turn != nil {
 		d.start = d.start.Add(-v.turn.waited)
 	}

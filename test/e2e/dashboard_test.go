@@ -57,6 +57,8 @@ func TestABrowserBooksAStallAndWatchesAFailover(t *testing.T) {
 	tab.Await("#map .label.primary", "primary")
 	tab.Await("#heading .pill", "redundancy is reduced")
 	tab.Await("#events b", "primary-started")
+	tab.Await("#day figcaption", "failover")
+	tab.Await("#day td", "forwarding")
 	tab.Keep("failover")
 	clients.Writes(100)
 	clients.Check(check.Options{})

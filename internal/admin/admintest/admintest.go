@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/requestlog"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/control/upgrade"
 	"github.com/driftwell/driftwell/internal/disk"
@@ -57,6 +58,7 @@ type Node struct {
 	Images      *Images
 	Server      *admin.Server
 	Traffic     traffic.Meter
+	Requests    *requestlog.Log
 	// LoseCatalog cuts the node off from the catalog for good.
 	LoseCatalog func()
 	// Kill silences the node, and leaves it no chance to clear up.
@@ -124,6 +126,7 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	config := c.Etcd.Config(self)
 	keeper := upgrade.NewKeeper(upgrade.Config{Peers: c.Network.Mesh(name), Logger: quiet}) // which has nothing to save
 	node := &Node{Credentials: issued, Catalog: catalog.Open(config), CacheDir: config.CacheDir, Images: new(Images)}
+	node.Requests = requestlog.New(requestlog.Config{Dir: t.TempDir()}) // It is not run, so it saves nothing.
 	node.LoseCatalog = testkit.Run(t, node.Catalog.Run)
 	vault, err := release.NewVault(issued.SecretsKey)
 	testkit.Check(t, err)
@@ -134,7 +137,7 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	server := admin.NewServer(admin.Config{
 		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images, Vault: vault,
 		Events: events, Traffic: &node.Traffic, Queue: queued, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
-		Upgrade: keeper,
+		Upgrade: keeper, Requests: node.Requests,
 	})
 	node.Server = server
 	stopSweeping := testkit.Run(t, server.Run)

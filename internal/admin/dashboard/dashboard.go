@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/requestlog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
 )
@@ -32,6 +33,7 @@ import (
 const (
 	// Only a service's members have events about it, but every node has some about all.
 	maxServiceEvents, maxClusterEvents = 200, 50
+	maxRequests                        = 20
 	// askTimeout is long enough to give up on one node and ask another.
 	askTimeout = 20 * time.Second
 )
@@ -44,6 +46,8 @@ type Cluster interface {
 	Overview(ctx context.Context, of admin.Selection) (admin.Overview, error)
 	Status(ctx context.Context, name string) (status.Service, error)
 	Events(ctx context.Context, name string, limit int) ([]event.Event, error)
+	History(ctx context.Context, name string, since time.Time) (admin.History, error)
+	Requests(ctx context.Context, name string, search admin.RequestSearch) (admin.Requests, error)
 }
 
 // Dashboard is an [http.Handler] for a loopback address.
@@ -70,7 +74,31 @@ func New(cluster Cluster) *Dashboard {
 		}
 		return cluster.Events(ctx, "", maxClusterEvents)
 	})
+	d.handle("GET /api/day", func(ctx context.Context, r *http.Request) (any, error) {
+		since, err := time.Parse(time.RFC3339, r.FormValue("since"))
+		if err != nil {
+			return nil, err
+		}
+		return askDay(ctx, cluster, r.FormValue("service"), since)
+	})
 	return d
+}
+
+// day is a service's history from some time on, with the latest of its slow or failed requests.
+type day struct {
+	admin.History
+	Requests []requestlog.Entry `json:"requests"`
+}
+
+func askDay(ctx context.Context, cluster Cluster, name string, since time.Time) (day, error) {
+	history, err := cluster.History(ctx, name, since)
+	if err != nil {
+		return day{}, err
+	}
+	troubled, err := cluster.Requests(ctx, name, admin.RequestSearch{Search: requestlog.Search{
+		Kinds: []requestlog.Kind{requestlog.Slow, requestlog.Failed}, After: requestlog.PositionAt(since), Last: maxRequests,
+	}})
+	return day{history, troubled.Entries}, err
 }
 
 // Link returns the URL that signs a browser in, if the dashboard is served at

@@ -17,6 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/admin/dashboard"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/requestlog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
@@ -91,6 +92,37 @@ func (f *fleet) Events(context.Context, string, int) ([]event.Event, error) {
 	}, nil
 }
 
+// History is a calm day, with a stall of 19 s at a failover six hours ago.
+func (f *fleet) History(_ context.Context, _ string, since time.Time) (history admin.History, _ error) {
+	f.asked.Add(1)
+	now := time.Now().Truncate(requestlog.PeriodLength)
+	stall := now.Add(-6 * time.Hour)
+	for start := since; !start.After(now); start = start.Add(requestlog.PeriodLength) {
+		period := admin.PeriodOfHistory{Start: start, Requests: 100, P50Millis: 3, P99Millis: 40, LongestMillis: 90}
+		if start.Equal(stall) {
+			period.Slow, period.Failed, period.LongestMillis = 30, 7, 19_000
+		}
+		history.Periods = append(history.Periods, period)
+	}
+	history.Marks = []admin.Mark{}
+	for i, kind := range []string{"failover", "move", "deploy"} {
+		if at := stall.Add(time.Duration(-i) * time.Hour); !at.Before(since) {
+			history.Marks = append(history.Marks, admin.Mark{Time: at, Kind: kind, Message: markup})
+		}
+	}
+	return history, nil
+}
+
+var slowRequest = requestlog.Entry{
+	Time: time.Now(), Node: "a", Site: site(0), Service: "shop-1", Kind: requestlog.Slow, Route: markup, Status: 200,
+	WaitMillis: 19_000, Stages: requestlog.Stages{Forwarding: 200, Commit: 18_800}, ServedBy: site(2), WhyFar: "write",
+}
+
+func (f *fleet) Requests(context.Context, string, admin.RequestSearch) (admin.Requests, error) {
+	f.asked.Add(1)
+	return admin.Requests{Entries: []requestlog.Entry{slowRequest}}, nil
+}
+
 func serve(t *testing.T) (cluster *fleet, server *httptest.Server, link string) {
 	t.Parallel()
 	cluster = new(fleet)
@@ -122,7 +154,7 @@ func TestOnlyTheKeyReachesTheCluster(t *testing.T) {
 	}
 	try("GET", "/", "Accept", "*/*", http.StatusOK)
 	try("GET", "/v1/services", "Authorization", "Bearer "+key, http.StatusNotFound)
-	for _, path := range []string{"/api/overview", "/api/status", "/api/events"} {
+	for _, path := range []string{"/api/overview", "/api/status", "/api/events", "/api/day"} {
 		try("GET", path, "Authorization", "Bearer ", http.StatusUnauthorized)
 		try("GET", path, "Authorization", "Bearer "+otherKey, http.StatusUnauthorized)
 		try("GET", path+"?key="+key, "Cookie", "key="+key, http.StatusUnauthorized)
@@ -133,6 +165,29 @@ func TestOnlyTheKeyReachesTheCluster(t *testing.T) {
 		t.Errorf("the cluster was asked %d times", asked)
 	}
 	try("GET", "/api/overview", "Authorization", "Bearer "+key, http.StatusOK)
+}
+
+func TestABrowserShowsAStallThatIsLongOver(t *testing.T) {
+	_, _, link := serve(t)
+	tab := browser.Open(t, strings.Replace(link, "#/", "#/shop-1", 1))
+	tab.Await("#day h2", "the longest took 19 s")
+	tab.Await("#day td", markup)
+	tab.Await("#day td", "commit 19 s")
+	tab.Keep("day")
+	// The second answer has only the last minutes.
+	tab.Resolve(`new Promise((done) => new PerformanceObserver((seen) =>
+		seen.getEntries().some((e) => e.name.includes("api/day")) && setTimeout(done, 100)).observe({type: "resource"}))`)
+	for expression, want := range map[string]string{
+		`[...document.querySelectorAll("#day path")].map((p) => p.classList[0]).join()`: "failover,move,deploy",
+		`document.querySelectorAll("#day rect.failures").length`:                        "1",
+		`document.querySelectorAll("#day tbody tr").length`:                             "1",
+		`document.querySelectorAll("#day rect.p50").length >= 287`:                      "true",
+		`document.querySelector("#day img")`:                                            "null",
+	} {
+		if got := tab.Eval(expression); got != want {
+			t.Errorf("%s is %s, want %s", expression, got, want)
+		}
+	}
 }
 
 func TestABrowserFindsOneServiceInAFleet(t *testing.T) {

@@ -60,7 +60,7 @@ func (w *Waits) add(bucket, n int) {
 	(*w)[bucket] += n
 }
 
-// Counts describes the requests that ended in one [Window].
+// Counts describes the requests that ended in some time, such as a [Window].
 type Counts struct {
 	Reads  Waits `json:"reads,omitempty"`
 	Writes Waits `json:"writes,omitempty"`
@@ -73,6 +73,18 @@ type Counts struct {
 
 // Total is the number of requests.
 func (c Counts) Total() int { return c.Reads.Total() + c.Writes.Total() }
+
+// Count adds one request.
+func (c *Counts) Count(write, failed bool, wait time.Duration) {
+	if write {
+		c.Writes.add(bucket(wait), 1)
+	} else {
+		c.Reads.add(bucket(wait), 1)
+	}
+	if failed {
+		c.Failed++
+	}
+}
 
 // Add adds other to c, and shares no memory with it.
 func (c *Counts) Add(other Counts) {
@@ -97,18 +109,9 @@ type Meter struct {
 
 // Count notes a request that has just ended.
 func (m *Meter) Count(service string, write, failed bool, wait time.Duration) {
-	b := bucket(wait)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	counts := m.countsOf(service)
-	if write {
-		counts.Writes.add(b, 1)
-	} else {
-		counts.Reads.add(b, 1)
-	}
-	if failed {
-		counts.Failed++
-	}
+	m.countsOf(service).Count(write, failed, wait)
 }
 
 // CountNearness notes how long a read that an app has answered waited for all else: the network, the voters, a commit,

@@ -26,7 +26,7 @@ type trespass struct {
 // trespasses are in an order in which the owner can give them all.
 var trespasses = []trespass{
 	{line: "status NAME"}, {line: "logs NAME"}, {line: "releases NAME"}, {line: "jobs NAME"}, {line: "events NAME"},
-	{line: "queue NAME"}, {line: "queue NAME --clear"}, {line: "queue NAME --run-all"},
+	{line: "requests NAME"}, {line: "queue NAME"}, {line: "queue NAME --clear"}, {line: "queue NAME --run-all"},
 	{line: "verify NAME"}, {line: "plan NAME"}, {line: "export NAME FILE"}, {line: "backup NAME FILE"},
 	{line: "exec NAME -- /app nothing"},
 	{line: "proxy NAME 1", ownerIsTold: "lines"},

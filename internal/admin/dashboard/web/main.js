@@ -1,5 +1,6 @@
 // The page's one loop: ask the cluster about what the address selects, and draw the answer.
 
+import { drawDay } from "./day.js";
 import { byID } from "./dom.js";
 import { drawMap } from "./map.js";
 import { drawEvents, drawHeading, drawListing, drawSites } from "./panels.js";
@@ -10,6 +11,7 @@ import { Watch } from "./watch.js";
 const refreshMillis = 2000;
 // Every node has events about some service, so those of all are asked for less often.
 const allEventsMillis = 10_000;
+const dayRefreshMillis = 5000;
 const typingMillis = 200;
 
 let stopWatching = new AbortController();
@@ -46,7 +48,7 @@ async function poll(signal, delayMillis, everyMillis, step) {
   }
 }
 
-// The three questions are asked apart, since a sick service is slow to describe itself.
+// The questions are asked apart, since a sick service is slow to describe itself.
 function watch(delayMillis) {
   stopWatching.abort();
   const { signal } = (stopWatching = new AbortController());
@@ -62,6 +64,12 @@ function watch(delayMillis) {
   follow("overview", (overview) => seen.takeOverview(overview), (error) => (seen.trouble = error.message));
   follow("events", (events) => (seen.events = events), () => {});
   if (service) follow("status", (status) => seen.takeStatus(status), (error) => seen.loseStatus(error.message));
+  if (!service) return;
+  poll(signal, delayMillis, dayRefreshMillis, async () => {
+    const { since } = seen.day;
+    await ask("day", { service, since: since.toISOString() }, signal).then((day) => seen.day.take(day, since), () => {});
+    if (!signal.aborted) draw(seen);
+  });
 }
 
 function draw(seen) {
@@ -73,7 +81,7 @@ function draw(seen) {
   main.hidden = !seen.overview;
   main.classList.toggle("stale", Boolean(seen.trouble));
   drawHeading(seen);
-  if (seen.overview) for (const part of [drawTiles, drawMap, drawEvents, drawListing, drawSites]) part(seen);
+  if (seen.overview) for (const part of [drawTiles, drawMap, drawEvents, drawDay, drawListing, drawSites]) part(seen);
 }
 
 byID("search").addEventListener("input", () => {

@@ -4,8 +4,8 @@ import { byID, html, render } from "./dom.js";
 import { bytes, clock, count, millis, plural, rate } from "./format.js";
 
 const link = (name) => html("a", { href: `#/${name}` }, name);
-const pill = (tone, text) => html("span", { class: `pill ${tone}` }, text);
-const muted = (text) => html("span", { class: "muted" }, text);
+export const pill = (tone, text) => html("span", { class: `pill ${tone}` }, text);
+export const muted = (text) => html("span", { class: "muted" }, text);
 
 export function drawHeading({ service, overview, status, statusTrouble, trouble }) {
   if (!service) return render(byID("heading"), html("h1", {}, "All services"));
@@ -36,7 +36,7 @@ export function drawEvents({ events, service, search }) {
 }
 
 // A title that begins with # heads a column of numbers.
-function table(titles, rows) {
+export function table(titles, rows) {
   const align = (i) => ({ class: titles[i].startsWith("#") ? "number" : "" });
   return html("div", { class: "scroll" }, html("table", {},
     html("thead", {}, html("tr", {}, titles.map((title, i) => html("th", align(i), title.replace("#", ""))))),

@@ -1,5 +1,6 @@
 // What the page has learnt about one selection since it began to look.
 
+import { Day } from "./day.js";
 import { rate } from "./format.js";
 
 const historyMillis = 180_000;
@@ -10,6 +11,7 @@ export class Watch {
   overview = null;
   status = null;
   events = [];
+  day = new Day();
   // trouble is why the overview is out of date, and statusTrouble why there is no status.
   trouble = "";
   statusTrouble = "";

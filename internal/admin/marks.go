@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/requestlog"
+	"github.com/driftwell/driftwell/internal/event"
+)
+
+const (
+	// maxMarkEvents is more than a day's events of all but a service in constant trouble.
+	maxMarkEvents = 1000
+	// handoverTime is how near a handover and its election are, by two nodes' clocks.
+	handoverTime = 10 * time.Second
+)
+
+// Mark is a moment in a service's history that clients may have felt.
+type Mark struct {
+	Time time.Time `json:"time"`
+	// Kind is deploy, move, failover or restart.
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
+}
+
+func (s requestLogs) eventsOfMarks(ctx context.Context, owner requestlog.Owner) (own []event.Event) {
+	query := eventsQuery{Service: owner.Service, Limit: maxMarkEvents, Tenant: owner.Tenant}
+	for _, e := range event.Merge(maxMarkEvents, askAll[[]event.Event](ctx, s.Server, peerTimeout, methodEvents, query)...) {
+		if e.Service == owner.Service { // and not one of its instances
+			own = append(own, e)
+		}
+	}
+	return own
+}
+
+// marksOf picks out the events that make a mark. An election is a failover unless a handover or a first deploy caused it.
+func marksOf(events []event.Event) []Mark {
+	kinds := map[string]string{"deployed": "deploy", "released": "deploy", "handover": "move", "primary-restarted": "restart"}
+	marks := []Mark{}
+	for _, e := range events {
+		kind := kinds[e.Kind]
+		if e.Kind == "elected" && !isExpected(e, events) {
+			kind = "failover"
+		}
+		if kind != "" {
+			marks = append(marks, Mark{e.Time, kind, e.Message})
+		}
+	}
+	return marks
+}
+
+func isExpected(election event.Event, events []event.Event) bool {
+	for _, e := range events {
+		isHandedOver := e.Kind == "handover" && e.Node != election.Node && e.Time.Sub(election.Time).Abs() < handoverTime
+		isFounding := e.Kind == "deployed" && e.Node == election.Node && e.Time.After(election.Time)
+		if isHandedOver || isFounding {
+			return true
+		}
+	}
+	return false
+}
