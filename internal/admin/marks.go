@@ -25,7 +25,8 @@ type Mark struct {
 
 func (s requestLogs) eventsOfMarks(ctx context.Context, owner requestlog.Owner) (own []event.Event) {
 	query := eventsQuery{Service: owner.Service, Limit: maxMarkEvents, Tenant: owner.Tenant}
-	for _, e := range event.Merge(maxMarkEvents, askAll[[]event.Event](ctx, s.Server, peerTimeout, methodEvents, query)...) {
+	ofNodes := askAll[[]event.Event](ctx, s.Server, peerTimeout, methodEvents, query)
+	for _, e := range event.Merge(maxMarkEvents, ofNodes...) {
 		if e.Service == owner.Service { // and not one of its instances
 			own = append(own, e)
 		}
@@ -33,9 +34,12 @@ func (s requestLogs) eventsOfMarks(ctx context.Context, owner requestlog.Owner) 
 	return own
 }
 
-// marksOf picks out the events that make a mark. An election is a failover unless a handover or a first deploy caused it.
+// marksOf picks out the events that make a mark. An election is a failover unless a handover or a first deploy
+// caused it.
 func marksOf(events []event.Event) []Mark {
-	kinds := map[string]string{"deployed": "deploy", "released": "deploy", "handover": "move", "primary-restarted": "restart"}
+	kinds := map[string]string{
+		"deployed": "deploy", "released": "deploy", "handover": "move", "primary-restarted": "restart",
+	}
 	marks := []Mark{}
 	for _, e := range events {
 		kind := kinds[e.Kind]

@@ -72,15 +72,19 @@ type periodsQuery struct {
 type requestLogs struct{ *Server }
 
 func (s requestLogs) handlePeers() {
-	peer.HandleJSON(s.Peers, methodRequests, func(ctx context.Context, _ id.Node, q requestsQuery) (requestlog.Page, error) {
-		if position, ok := q.Positions[s.self]; ok {
-			q.After = position
-		}
-		return s.Requests.Search(ctx, q.Owner, q.Search)
-	})
-	peer.HandleJSON(s.Peers, methodPeriods, func(ctx context.Context, _ id.Node, q periodsQuery) ([]requestlog.Period, error) {
-		return s.Requests.Periods(ctx, q.Owner, q.Since)
-	})
+	peer.HandleJSON(s.Peers, methodRequests, s.reportRequests)
+	peer.HandleJSON(s.Peers, methodPeriods, s.reportPeriods)
+}
+
+func (s requestLogs) reportRequests(ctx context.Context, _ id.Node, q requestsQuery) (requestlog.Page, error) {
+	if position, ok := q.Positions[s.self]; ok {
+		q.After = position
+	}
+	return s.Requests.Search(ctx, q.Owner, q.Search)
+}
+
+func (s requestLogs) reportPeriods(ctx context.Context, _ id.Node, q periodsQuery) ([]requestlog.Period, error) {
+	return s.Requests.Periods(ctx, q.Owner, q.Since)
 }
 
 // owner asks nothing of an instance, which may be down or gone.
@@ -94,7 +98,8 @@ func (s requestLogs) owner(r *http.Request) (requestlog.Owner, error) {
 }
 
 // askGateways passes take each answer, and returns the nodes that gave none.
-func askGateways[T any](ctx context.Context, s *Server, method string, query any, take func(id.Node, T)) (missing []id.Node) {
+func askGateways[T any](ctx context.Context, s *Server, method string, query any, take func(id.Node, T)) []id.Node {
+	var missing []id.Node
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	for _, r := range peer.CallAll[T](ctx, s.Peers, catalog.Names(s.Catalog.Nodes()), method, query) {

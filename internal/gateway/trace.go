@@ -1,6 +1,7 @@
 package gateway
 
-// This explains a finished request, for the node's record. Few requests are asked about, so each notes only what it has at hand.
+// This explains a finished request, for the node's record. Few requests are asked about, so each notes only what
+// it has at hand.
 
 import (
 	"errors"

@@ -3,11 +3,11 @@ package gateway
 import (
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestATraceSaysWhyARequestWasNotServedNearer(t *testing.T) {
@@ -24,7 +24,7 @@ func TestATraceSaysWhyARequestWasNotServedNearer(t *testing.T) {
 		{"GET", "/session", "b", 1, "copy-behind", "b: behind"},
 		{"GET", "/eventual", "c", 10, farPassedOver, ""},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testkit.Bubble(t, func(t *testing.T) {
 			var trace Trace
 			w := newWorld(t, func(cfg *Config) { cfg.Observe = func(o Observation) { trace = o.Trace() } })
 			w.rtt = map[id.Node]time.Duration{"a": 100 * time.Millisecond, "b": time.Second, "c": time.Second}

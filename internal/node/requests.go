@@ -20,7 +20,7 @@ func (n *node) newRequestLog() *requestlog.Log {
 	_ = unix.Statfs(n.Dir, &system) // The node has just locked that directory.
 	return requestlog.New(requestlog.Config{
 		Dir: filepath.Join(n.Dir, "requests"), Logger: n.Logger,
-		MaxBytes: min(maxRequestLogBytes, int64(system.Blocks)*int64(system.Bsize)/requestLogShare),
+		MaxBytes: min(maxRequestLogBytes, int64(system.Blocks)*system.Bsize/requestLogShare),
 		IsGone: func(owner requestlog.Owner) bool {
 			if n.catalog.Exists(owner.Service) {
 				return n.catalog.Owner(owner.Service) != owner.Tenant

@@ -20,7 +20,9 @@ import (
 var shop, noise = Owner{"alice", "shop"}, Owner{"mallory", "noise"}
 
 func newLog(dir string, maxBytes int64) *Log {
-	return New(Config{Dir: dir, MaxBytes: maxBytes, IsGone: func(Owner) bool { return false }, Logger: slog.New(slog.DiscardHandler)})
+	return New(Config{
+		Dir: dir, MaxBytes: maxBytes, IsGone: func(Owner) bool { return false }, Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 func (l *Log) noteNamed(owner Owner, o Outcome, name string) {
@@ -70,7 +72,7 @@ func TestSlowIsJudgedAgainstWhatIsUsualForReadsAndForWrites(t *testing.T) {
 }
 
 func TestAFloodIsCountedAndHidesNoOtherKind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		l := newLog(t.TempDir(), 1<<20)
 		const flood = 3 * troubleBurst
 		for range flood {
@@ -138,11 +140,11 @@ func TestAHungDiskDelaysNoRequestAndBoundsMemory(t *testing.T) {
 	}
 	l.mu.Unlock()
 	testkit.Must(os.ReadFile(pipe))
-	<-saved
+	testkit.Check(t, <-saved)
 }
 
 func TestTheFilesOfADeletedServiceAndOfLastWeekAreRemoved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		dir := t.TempDir()
 		l, deleteAt := newLog(dir, 1<<20), time.Now().Add(time.Hour)
 		l.cfg.IsGone = func(owner Owner) bool { return owner == noise && time.Now().After(deleteAt) }
@@ -204,8 +206,10 @@ func TestAFollowerSeesEachEntryOnceAndTheCountsAddUp(t *testing.T) {
 		follow()
 		whole, _ := l.all(t, shop, Search{})
 		last, _ := l.all(t, shop, Search{Last: 700})
-		if !slices.Equal(followed, sent) || !slices.Equal(routes(whole), sent) || !slices.Equal(routes(last), sent[max(0, len(sent)-700):]) {
-			t.Fatalf("seed %d: of %d entries, %d were followed, %d found, and %d the last", seed, len(sent), len(followed), len(whole), len(last))
+		hasAll := slices.Equal(followed, sent) && slices.Equal(routes(whole), sent)
+		if !hasAll || !slices.Equal(routes(last), sent[max(0, len(sent)-700):]) {
+			t.Fatalf("seed %d: of %d entries, %d were followed, %d found, and %d the last",
+				seed, len(sent), len(followed), len(whole), len(last))
 		}
 		var sum Period
 		for _, period := range testkit.Must(l.Periods(t.Context(), shop, time.Time{})) {

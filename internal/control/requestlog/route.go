@@ -15,7 +15,8 @@ var (
 	methodName = regexp.MustCompile(`^[A-Z]{3,12}$`)
 	// plainName matches what a programmer or an author would call something: "api", "v2", "Main_Page", "getUser",
 	// "index.php". Random letters seldom pass, since a capital needs two small letters after it.
-	plainName = regexp.MustCompile(`^(v\d\d?|[._]?([A-Z]?[a-z]{2,15}|[a-z])([-_.:][A-Z]?[a-z]{2,15}|[A-Z][a-z]{2,15}){0,3})$`)
+	plainName = regexp.MustCompile(
+		`^(v\d\d?|[._]?([A-Z]?[a-z]{2,15}|[a-z])([-_.:][A-Z]?[a-z]{2,15}|[A-Z][a-z]{2,15}){0,3})$`)
 	// leadsToSecret matches the segments after which apps put a credential, whatever that looks like.
 	leadsToSecret = regexp.MustCompile(`(?i)token|secret|key|passw|reset|invit|share|hook|session|verif|confirm|magic|^s$`)
 )

@@ -35,7 +35,8 @@ func TestRandomTokensAreHidden(t *testing.T) {
 	for range 20_000 {
 		secret := make([]byte, 16)
 		_, _ = rand.Read(secret)
-		for _, token := range []string{hex.EncodeToString(secret), base64.RawURLEncoding.EncodeToString(secret), rand.Text()} {
+		tokens := []string{hex.EncodeToString(secret), base64.RawURLEncoding.EncodeToString(secret), rand.Text()}
+		for _, token := range tokens {
 			if route := Route("GET", "/files/"+token+"?"+token+"="); route != "GET /files/*" && !isWordy.MatchString(token) {
 				t.Fatalf("%s became %s", token, route)
 			}

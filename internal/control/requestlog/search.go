@@ -87,8 +87,11 @@ func Sum(parts []Period) []Period {
 	return slices.SortedFunc(maps.Values(sums), func(a, b Period) int { return a.Start.Compare(b.Start) })
 }
 
-// visit calls see once for each of a shelf's lines after a position, until that returns false. It covers them up to end.
-func (l *Log) visit(ctx context.Context, at shelf, after Position, newestFirst bool, see func(line) bool) (end Position, _ error) {
+// visit calls see once for each of a shelf's lines after a position, until that returns false.
+// It returns the position up to which there are no others.
+func (l *Log) visit(
+	ctx context.Context, at shelf, after Position, newestFirst bool, see func(line) bool,
+) (Position, error) {
 	// Memory is read first, since a line leaves it only once it is in a file.
 	unsaved, end := l.inMemory(at)
 	savedUpTo := end
