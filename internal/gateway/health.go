@@ -38,14 +38,30 @@ func isHealthCheck(r *http.Request) bool {
 // SetDiskHung makes the health check fail, or lets it pass again.
 func (g *Gateway) SetDiskHung(hung bool) { g.diskHung.Store(hung) }
 
+// checkedWithin is longer than load balancers usually leave between two health checks.
+const checkedWithin = 35 * time.Second
+
+// IsInRotation reports whether a load balancer has lately asked about this node, and the node is fit for its clients.
+// A node that nobody asks about may be one to which no client can be sent.
+func (g *Gateway) IsInRotation() bool {
+	checked := g.checkedAt.Load()
+	isWatched := checked != nil && time.Since(*checked) < checkedWithin
+	return isWatched && !g.isDraining() && !g.diskHung.Load() && g.isolation.inTouch()
+}
+
+func (g *Gateway) isDraining() bool { return g.draining.Load() || g.cfg.Directory.Draining() }
+
 func (g *Gateway) serveHealth(w http.ResponseWriter, r *http.Request) {
+	g.checkedAt.Store(new(time.Now()))
 	switch {
-	case g.draining.Load() || g.cfg.Directory.Draining():
+	case g.isDraining():
 		refusal(codeDraining, "This node is draining.").write(w, r)
 	case g.diskHung.Load():
 		refusal(codeDiskHung, "This node's disk has stopped taking writes.").write(w, r)
 	case g.isolation.check():
 		refusal(codeIsolated, "This node is not in touch with any other site.").write(w, r)
+	case g.cfg.IsCovered != nil && g.cfg.IsCovered():
+		refusal(codeStrained, "This node's host is slowing it, and another at its site has room for its clients.").write(w, r)
 	default:
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		w.Header().Set("Cache-Control", "no-store")

@@ -259,6 +259,31 @@ func TestHealth(t *testing.T) {
 	expect(t, check(), 503, codeDraining)
 }
 
+func TestOnlyAFitNodeThatALoadBalancerWatchesCanTakeANeighboursClients(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		check := func() *http.Response { return w.do(httptest.NewRequest("GET", "http://any"+HealthPath, nil)) }
+		expectInRotation := func(when string, want bool) {
+			if w.IsInRotation() != want {
+				t.Errorf("%s, that it is in rotation is %v", when, !want)
+			}
+		}
+		w.sites = map[id.Node]id.Site{"self": "paris", "b": "tokyo"}
+		expectInRotation("before any check", false)
+		expect(t, check(), 200, "")
+		expectInRotation("after one", true)
+		w.down["b"] = true
+		expectInRotation("cut off", false)
+		w.down["b"], w.draining = false, true
+		expectInRotation("draining", false)
+		w.draining = false
+		time.Sleep(checkedWithin)
+		expectInRotation("long after a check", false)
+		w.cfg.IsCovered = func() bool { return true }
+		expect(t, check(), 503, codeStrained)
+	})
+}
+
 // A browser whose request has crossed a GOAWAY sends it again on a new connection, but only twice.
 func TestAStoppingNodeLeavesANewHTTP2ConnectionAlone(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {

@@ -25,6 +25,7 @@ const (
 	codeDraining       exchange.Code = "draining"
 	codeIsolated       exchange.Code = "isolated"
 	codeDiskHung       exchange.Code = "disk-hung"
+	codeStrained       exchange.Code = "strained"
 )
 
 // problem is one of Driftwell's own errors, in the form of RFC 9457.

@@ -1,14 +1,12 @@
 package node
 
 import (
-	"context"
-
 	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/node/vitals"
 )
 
-// watchVitals lets all primaries know how the node is doing.
-func (n *node) watchVitals(ctx context.Context) {
+// openVitals lets all primaries know how the node is doing, and its neighbours cover for it. It needs the gateway.
+func (n *node) openVitals() {
 	limped := false
 	heed := func(health limp.Health) {
 		n.host.Health.Set(health)
@@ -20,8 +18,12 @@ func (n *node) watchVitals(ctx context.Context) {
 		}
 		limped = health.Limps()
 	}
-	cfg := vitals.Config{
+	n.vitals = vitals.New(vitals.Config{
 		Site: n.Site, Peers: n.peers, Nodes: n.catalog.Nodes, Report: heed, Fled: &n.host.Health.Fled, Logger: n.Logger,
-	}
-	vitals.New(cfg).Run(ctx)
+	})
+	n.cover = vitals.NewCover(vitals.CoverConfig{
+		Site: n.Site, Peers: n.peers, Nodes: n.catalog.Nodes, Busy: n.vitals.Busy, InRotation: n.gateway.IsInRotation,
+		Health: n.host.Health.Of, OwnChanged: &n.host.Health.OwnChanged,
+		Record: func(kind, message string) { n.events.Record("", kind, message) },
+	})
 }

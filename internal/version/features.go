@@ -18,6 +18,8 @@ var (
 	AutoReaders = Feature{since: 5}
 	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
 	ClaimsInMemos = Feature{since: 5}
+	// Covers lets a strained node ask a neighbour to take its clients.
+	Covers = Feature{since: 5}
 	// Departures lets a configuration record how far its members, and those that have left, had acknowledged the log.
 	Departures = Feature{since: 5}
 	// DeployJobs is a sidecar's `at_deploy`, and the volume's record of such jobs.

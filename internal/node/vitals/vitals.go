@@ -1,5 +1,6 @@
 // Package vitals measures how often a node's host stalls it, and how many of its packets are lost. When either is
-// high it asks the nearest nodes for their figures, and has package limp judge.
+// high it asks the nearest nodes for their figures, and has package limp judge. A [Cover] meanwhile has a calmer
+// node at the same site take its clients.
 //
 // [Watch.Run] owns the one other goroutine, which has a thread to itself.
 package vitals
@@ -53,6 +54,7 @@ type Watch struct {
 	mu     sync.Mutex
 	judge  limp.Judge
 	stalls limp.Count // in this second
+	busy   float64
 }
 
 // New returns a Watch that answers other nodes at once. It must then be run.
@@ -86,6 +88,13 @@ func (w *Watch) Run(ctx context.Context) {
 	}
 }
 
+// Busy returns the share of the processors that was used or withheld in the last seconds.
+func (w *Watch) Busy() float64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.busy
+}
+
 func (w *Watch) countProbe(stalled bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -109,6 +118,7 @@ func (w *Watch) observe() (troubled bool) {
 	second.Asked, second.Stolen = w.processors.SharesSince(before)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.busy = (w.busy + second.Asked) / 2
 	second.Stalls, w.stalls = w.stalls.AtLeast(second.Stolen), limp.Count{}
 	return w.judge.Observe(time.Since(w.began), second)
 }
