@@ -46,12 +46,15 @@ type Set struct {
 	// Limit is the most that may be open.
 	Limit int64
 
-	clients              fair.Crowd
-	streams, connections atomic.Int64
+	clients                         fair.Crowd
+	streams, downloads, connections atomic.Int64
 }
 
 // Len returns the number of open streams, without the connections.
-func (s *Set) Len() int { return int(s.streams.Load()) }
+func (s *Set) Len() int { return int(s.streams.Load()) + s.Downloads() }
+
+// Downloads returns how many of those are patient.
+func (s *Set) Downloads() int { return int(s.downloads.Load()) }
 
 // Connections returns the number of open connections to ports.
 func (s *Set) Connections() int { return int(s.connections.Load()) }
@@ -68,6 +71,9 @@ func (s *Set) HoldAt(gate Gate, source io.ReadCloser) *Output {
 // hung up on, and the client is still given all that has passed the gate. patient is as in [Options].
 func (s *Set) Add(ctx context.Context, app Conn, client string, patient bool) Conn {
 	output := NewOutput(s.Gate, app, Options{Patient: patient, Memory: s.Room.memory, Holder: s.Holder()})
+	if patient {
+		return s.add(ctx, app, output, client, &s.downloads)
+	}
 	return s.add(ctx, app, output, client, &s.streams)
 }
 

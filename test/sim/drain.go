@@ -60,6 +60,8 @@ func (d *drainer) next(failure error, waited bool) {
 	switch step.Kind {
 	case drain.AwaitWrites:
 		d.awaitWrites()
+	case drain.AwaitGap:
+		d.awaitGap(step.Timeout)
 	case drain.Hold:
 		d.hold(step.Timeout)
 	case drain.Reopen:
@@ -94,6 +96,13 @@ func (d *drainer) awaitWrites() {
 	})
 }
 
+func (d *drainer) awaitGap(timeout time.Duration) {
+	writes, until := &d.p.writes, d.p.now()+timeout
+	isGap := func() bool { return writes.Long() == 0 && writes.Late() == drain.Late{} }
+	givesUp := func() bool { return !writes.Late().MayEnd() || d.p.now() >= until || d.isOutOfPatience() || d.hasEnded() }
+	d.m.await(func() bool { return isGap() || givesUp() }, func() { d.next(nil, !givesUp()) })
+}
+
 // hold shuts the gate, and waits for the last cut to be applied.
 func (d *drainer) hold(timeout time.Duration) {
 	m, p := d.m, d.p
@@ -125,7 +134,7 @@ func (d *drainer) check(outcome error) {
 	switch {
 	case errors.Is(outcome, drain.ErrGaveWay):
 		w.Counts["drain gave way"]++
-	case errors.Is(outcome, drain.ErrStillWriting):
+	case errors.Is(outcome, drain.ErrNoGap):
 		w.Counts["drain spared a write"]++
 		if policy != drain.SpareAll {
 			w.failf("a client has blocked a drain with the plan %+v", d.plan)

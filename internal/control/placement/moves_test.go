@@ -107,9 +107,19 @@ func TestAMoveWaitsForAStreamedWrite(t *testing.T) {
 	w.expect(strongCrowd, placement.Move, "b1")
 }
 
+func TestAMoveWaitsForADownload(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.MaxCopies, w.ReadsLong = 2, true
+	if step, _ := w.run(strongCrowd, 10*time.Minute); step.Kind == placement.Move {
+		t.Fatal(step)
+	}
+	w.ReadsLong = false
+	w.expect(strongCrowd, placement.Move, "b1")
+}
+
 func TestNoStreamedWriteDefeatsAPin(t *testing.T) {
 	w := newWorld(t, "a1", "b1")
-	w.planner.Memory.Orders.Pin, w.StreamsWrite = "b1", true
+	w.planner.Memory.Orders.Pin, w.StreamsWrite, w.ReadsLong = "b1", true, true
 	w.expect(nil, placement.Move, "b1")
 }
 

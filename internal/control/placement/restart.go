@@ -29,6 +29,8 @@ type Restart struct {
 	RunsJob bool
 	// StreamsWrite is set while a write has streamed its response for longer than the request timeout.
 	StreamsWrite bool
+	// ReadsLong is set during a download, and while a long poll is too old to be run again elsewhere.
+	ReadsLong bool
 	// CPUs is how many processors it has lately kept busy.
 	CPUs float64
 }
@@ -50,6 +52,8 @@ func (s *survey) whyNotFor(gain float64) string {
 		return "a command or a scheduled job is running"
 	case s.StreamsWrite && !isOrdered: // Any client can keep one open, so it must not defeat a pin.
 		return "a write is streaming its response"
+	case s.ReadsLong && !isOrdered:
+		return "a download or an old long poll would be broken off"
 	}
 	return s.whyTooFew(gain)
 }

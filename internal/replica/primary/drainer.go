@@ -56,7 +56,7 @@ func (p *Primary) Drain(ctx context.Context, order DrainOrder) (_ context.Contex
 			Err: err, Waited: waited, OutOfPatience: order.Patience.Err() != nil,
 			Ended: order.Term.Err() != nil || p.Err() != nil, NodeStopping: order.NodeStopping.Err() != nil,
 			Busy: p.IsBusy(), Late: p.LateWrites(), RunsJob: p.RunsJob(), SlowestWrite: p.SlowestWrite(),
-			StartIsCut: p.TooEarlyToFinish(),
+			StartIsCut: p.TooEarlyToFinish(), LongReads: p.drains.longReads(),
 		})
 		if step.Unhurried {
 			ctx = order.Term
@@ -68,9 +68,11 @@ func (p *Primary) Drain(ctx context.Context, order DrainOrder) (_ context.Contex
 			if _, hasDeadline := ctx.Deadline(); waited && hasDeadline {
 				ctx = order.Term
 			}
+		case drain.AwaitGap:
+			waited = p.awaitGap(order, step.Timeout)
 		case drain.Hold:
 			earlier := resume
-			resume, err = p.drains.holdFor(ctx, step.Timeout)
+			resume, err = p.drains.holdFor(ctx, step)
 			earlier()
 		case drain.Reopen:
 			resume()
@@ -158,6 +160,8 @@ type drainer struct {
 
 	// A hold goes through these stages, each of which counts those that are in it. The last is part of the second.
 	awaitingCallers, holding, inLastWords atomic.Int32
+	// seekingGap counts the drains that wait for one, and oldPolls the reads that have waited for over rerunWithin.
+	seekingGap, oldPolls atomic.Int32
 	// stuckAt is one more than the count of committed entries was when [drainer.awaitBacklog] last gave up.
 	stuckAt atomic.Uint64
 }
@@ -206,9 +210,16 @@ func (d *drainer) released(w *drain.Write) {
 	}
 }
 
-func (d *drainer) holdFor(ctx context.Context, timeout time.Duration) (resume func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (d *drainer) holdFor(ctx context.Context, step drain.Step) (resume func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, step.Timeout)
 	defer cancel()
+	if step.Brief {
+		defer time.AfterFunc(drain.SlowWrite, func() {
+			if d.is(func() bool { return d.writes.Running()+d.writes.Long() > 0 }) {
+				cancel()
+			}
+		}).Stop()
+	}
 	resume, err = d.hold(ctx)
 	if err != nil {
 		err = fmt.Errorf("%w: %w", drain.ErrUndrained, err)

@@ -149,12 +149,12 @@ func TestADrainWaitsForAStreamedWriteByItsPolicyAndReportsOneThatItStops(t *test
 	}{
 		{http.MethodPost, drain.AwaitOrGiveWay, time.Hour, nil, limit},
 		{http.MethodPost, drain.AwaitOrGiveWay, time.Minute, drain.ErrGaveWay, time.Minute},
-		{http.MethodPost, drain.SpareAll, time.Hour, drain.ErrStillWriting, limit},
+		{http.MethodPost, drain.SpareAll, time.Hour, drain.ErrNoGap, drain.GapPatience},
 		{http.MethodPost, drain.AwaitOverdue, time.Hour, nil, limit},
 		{http.MethodPost, drain.AwaitOverdue, time.Minute, nil, time.Minute},
 		{http.MethodPost, drain.StopOverdue, time.Hour, nil, timeout},
 		{http.MethodGet, drain.AwaitOrGiveWay, time.Hour, nil, timeout},
-		{http.MethodGet, drain.SpareAll, time.Hour, drain.ErrStillWriting, timeout},
+		{http.MethodGet, drain.SpareAll, time.Hour, drain.ErrNoGap, timeout},
 	} {
 		withRig(t, func(r *rig) {
 			ctx, began := r.t.Context(), time.Now()

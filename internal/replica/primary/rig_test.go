@@ -406,10 +406,13 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 	case "/slow-progress":
 		<-c.finishSlow
 		fallthrough
-	case "/stream", "/progress":
+	case "/stream", "/progress", "/download":
 		near, far := net.Pipe()
 		c.appEnds <- far
 		header := http.Header{}
+		if req.URI == "/download" {
+			exchange.Download.Set(header)
+		}
 		if req.URI == "/stream" {
 			header.Set("Content-Type", "text/event-stream")
 		}

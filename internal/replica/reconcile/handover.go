@@ -78,14 +78,14 @@ func (r *Reconciler) cutOff(g mover.Group, member id.Node) bool {
 		!r.reachesEnough(g, member, func(node id.Node) bool { return slices.Contains(alive, node) })
 }
 
-// drainPolicy says what a handover to that node does about a write that goes on streaming its response.
+// drainPolicy says what a handover to that node does about long requests. To leave a crippled node is a repair.
 func (r *Reconciler) drainPolicy(to mover.Node) drain.Policy {
 	plan := r.cfg.Store.Plan()
 	isPlanners := plan.Primary == to.Name && plan.Reason != ""
 	switch {
 	case plan.Forced:
 		return drain.StopOverdue
-	case isPlanners && to.Site != r.planning.Memory.Orders.Pin:
+	case isPlanners && to.Site != r.planning.Memory.Orders.Pin && !r.cfg.Health.Of(r.cfg.Self).Crippled():
 		return drain.SpareAll
 	}
 	return drain.AwaitOrGiveWay
@@ -109,7 +109,7 @@ func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) err
 			continue
 		}
 		awaitsJob := (p.RunsJob() || p.LateWrites()[drain.Overdue] > 0) && r.cfg.Leader.SparesJobs(to)
-		if p.Stats().LongWrites == 0 && !p.TooEarlyToFinish() && !awaitsJob {
+		if p.Stats().LongWrites == 0 && !p.TooEarlyToFinish() && !awaitsJob && !p.SeeksGap() {
 			continue
 		}
 		if r.requests.Load() > 0 || r.survey().Interrupts(to) {

@@ -21,6 +21,10 @@ const (
 	// backlogHolds is how many follow a backlog of commits. One cuts what a stall has held back, and the next finds
 	// that committed. An app that never rests gets no more.
 	backlogHolds = 2
+	// GapPatience is how long a drain that spares all waits for a gap, and gapHolds how often it tries one.
+	GapPatience, gapHolds = time.Minute, 3
+	// SlowWrite is the age at which a running write ends a gap. It is thus the most that such a drain holds others for.
+	SlowWrite = time.Second
 )
 
 var (
@@ -28,8 +32,8 @@ var (
 	ErrUndrained = errors.New("the running writes did not finish")
 	// ErrGaveWay is the same, for a drain that could have waited longer.
 	ErrGaveWay = errors.New("something more urgent cannot wait for the app's start or its long writes")
-	// ErrStillWriting is an ErrUndrained that another try would soon meet again. Only [SpareAll] gives it.
-	ErrStillWriting = fmt.Errorf("%w: one is still streaming its response", ErrUndrained)
+	// ErrNoGap is an ErrUndrained that another try would soon meet again. Only [SpareAll] gives it.
+	ErrNoGap = fmt.Errorf("%w: there was no gap between slow writes, downloads and long polls", ErrUndrained)
 )
 
 // Purpose is what a drain is for.
@@ -61,7 +65,8 @@ const (
 	StopOverdue
 	// AwaitOrGiveWay is AwaitOverdue for a drain that will be tried again, and so gives way if patience ends.
 	AwaitOrGiveWay
-	// SpareAll waits, and then gives up the drain. Any client could block it, so it is only for the planner's own moves.
+	// SpareAll stops no write and no long read, and holds no write for their sake. It waits for a gap between them, and
+	// gives up the drain if none comes. Any client could block it, so it is only for the planner's own moves.
 	SpareAll
 )
 
@@ -84,6 +89,9 @@ const (
 	// AwaitWrites waits for the app's start and its long writes, until the drain's patience ends. It leaves the gate
 	// as it is, which at first is open, so that one long write costs other clients nothing.
 	AwaitWrites Kind = iota + 1
+	// AwaitGap waits with the gate open, for up to Timeout, until the app has started and no request is long or slow.
+	// It ends early if the drain's patience does, or if a late write is not meant to end.
+	AwaitGap
 	// Hold shuts the gate, if it is open, and waits for the running writes and their cut, for up to Timeout.
 	Hold
 	// Reopen opens the gate.
@@ -100,6 +108,8 @@ type Step struct {
 	Timeout time.Duration
 	// Unhurried says that the caller's own deadline no longer applies, since it does not allow for a backlog.
 	Unhurried bool
+	// Brief has a Hold fail as soon as a write has kept the gate shut for [SlowWrite].
+	Brief bool
 	Err       error
 }
 
@@ -108,7 +118,7 @@ type Facts struct {
 	// Err is the failure of a Hold or an AwaitCommits.
 	Err error
 	// Waited says of an AwaitWrites that there was something to wait for, and that it has ended. Of an AwaitCommits
-	// it says that the backlog may be why the last Hold failed.
+	// it says that the backlog may be why the last Hold failed, and of an AwaitGap that there is one.
 	Waited bool
 
 	// OutOfPatience says that something more urgent is waiting, and Ended that the primary or its term has.
@@ -120,7 +130,9 @@ type Facts struct {
 	// StartIsCut says that part of such a start is in the log, so that it can no longer be dropped.
 	StartIsCut bool
 	// Late has the writes for which no Hold waits any longer.
-	Late         Late
+	Late Late
+	// LongReads counts the downloads, and the long polls that are too old to be run again elsewhere.
+	LongReads    int
 	RunsJob      bool
 	SlowestWrite time.Duration
 }
@@ -136,13 +148,15 @@ const (
 	reopening
 	holdingLast
 	committing
+	seekingGap
+	holdingInGap
 )
 
 // Drain is one in progress.
 type Drain struct {
 	plan  Plan
 	state state
-	// deadline is when it stops going back for overdue writes.
+	// deadline is when it stops going back for overdue writes, or seeking a gap.
 	deadline time.Duration
 	// err is the outcome so far.
 	err              error
@@ -152,11 +166,17 @@ type Drain struct {
 
 // Begin returns a drain that has taken no step.
 func Begin(now time.Duration, plan Plan) *Drain {
+	if plan.Policy == SpareAll {
+		return &Drain{plan: plan, deadline: now + GapPatience, holdsLeft: gapHolds}
+	}
 	return &Drain{plan: plan, deadline: now + plan.LongestWrite, holdsLeft: backlogHolds}
 }
 
 // Next returns the next step, until that is Done.
 func (d *Drain) Next(now time.Duration, f Facts) Step {
+	if d.plan.Policy == SpareAll {
+		return d.nextInGap(now, f)
+	}
 	switch d.state {
 	case unbegun, reopening:
 		if d.plan.Purpose == Pause {
@@ -197,6 +217,31 @@ func (d *Drain) Next(now time.Duration, f Facts) Step {
 	default:
 		return d.afterCommits(f)
 	}
+}
+
+// nextInGap is the whole course of a drain that spares all.
+func (d *Drain) nextInGap(now time.Duration, f Facts) Step {
+	isGap := f.Late == Late{} && f.LongReads == 0
+	switch {
+	case d.state == seekingGap && f.Waited && !f.OutOfPatience:
+		d.state = holdingInGap
+		d.holdsLeft--
+		return Step{Kind: Hold, Timeout: max(d.plan.Hold, LongestHold), Unhurried: true, Brief: true}
+	case d.state == holdingInGap && f.Err == nil && isGap && !f.StartIsCut:
+		if d.plan.SparesJobs && f.RunsJob {
+			return Step{Kind: Done, Err: ErrGaveWay}
+		}
+		return Step{Kind: Done}
+	case f.OutOfPatience:
+		return Step{Kind: Done, Err: ErrGaveWay}
+	case d.state == seekingGap || d.holdsLeft == 0 || !d.canWait(now, f):
+		return Step{Kind: Done, Err: ErrNoGap}
+	case d.state == holdingInGap:
+		d.state = reopening
+		return Step{Kind: Reopen}
+	}
+	d.state = seekingGap
+	return Step{Kind: AwaitGap, Timeout: d.deadline - now, Unhurried: true}
 }
 
 func (f Facts) mustGiveWay() bool { return f.OutOfPatience && f.Busy }
@@ -243,17 +288,11 @@ func (d *Drain) canWait(now time.Duration, f Facts) bool {
 
 // mustSpare reports whether there is a write that the drain may neither stop nor wait for.
 func (d *Drain) mustSpare(f Facts) bool {
-	if d.plan.Policy == SpareAll {
-		return f.Late != Late{}
-	}
 	return d.plan.Policy == AwaitOrGiveWay && f.OutOfPatience && f.Late[Overdue] > 0
 }
 
 func (d *Drain) spare(f Facts) Step {
-	d.err = ErrStillWriting
-	if f.OutOfPatience {
-		d.err = ErrGaveWay
-	}
+	d.err = ErrGaveWay
 	return d.conclude(f)
 }
 

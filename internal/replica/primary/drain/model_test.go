@@ -32,6 +32,10 @@ func TestEveryDrainEndsAndSucceedsOnlyAtRest(t *testing.T) {
 			f.OutOfPatience, f.NodeStopping = f.OutOfPatience || rng.IntN(8) == 0, f.NodeStopping || rng.IntN(8) == 0
 			f.Busy, f.RunsJob = flip(), flip()
 			f.Late = Late{Overdue: rng.IntN(4), Endless: rng.IntN(10) / 9, Subscription: rng.IntN(2)}
+			if plan.Policy == SpareAll && flip() {
+				f.Late = Late{}
+			}
+			f.LongReads = rng.IntN(4) / 3
 			f.SlowestWrite = time.Duration(rng.IntN(20)) * time.Second
 			step = d.Next(now, f)
 			taken, now, f.Err, f.Waited = append(taken, step.Kind), now+time.Second, nil, false
@@ -39,7 +43,12 @@ func TestEveryDrainEndsAndSucceedsOnlyAtRest(t *testing.T) {
 			case AwaitWrites:
 				f.Waited = longWrites > 0 && !f.OutOfPatience && flip()
 				longWrites--
+			case AwaitGap:
+				f.Waited = rng.IntN(4) > 0
 			case Hold:
+				if inGap := len(taken) > 1 && taken[len(taken)-2] == AwaitGap; plan.Policy == SpareAll && !(inGap && step.Brief) {
+					fail("a move that nobody has ordered holds writes for a slow one")
+				}
 				atRest, committed = rng.IntN(4) > 0, false
 				if !atRest {
 					f.Err = ErrUndrained
@@ -63,12 +72,12 @@ func TestEveryDrainEndsAndSucceedsOnlyAtRest(t *testing.T) {
 		switch succeeded := step.Err == nil; {
 		case succeeded && !atRest:
 			fail("it has succeeded beside running writes")
-		case succeeded && !f.NodeStopping && plan.Policy == SpareAll && f.Late != Late{}:
-			fail("a move that nobody has ordered stops a stream on a write route")
+		case succeeded && plan.Policy == SpareAll && (f.Late != Late{} || f.LongReads > 0):
+			fail("a move that nobody has ordered stops a stream on a write route, or a long read")
 		case succeeded && !f.NodeStopping && plan.Policy == AwaitOrGiveWay && f.Late[Overdue] > 0 &&
 			now <= plan.LongestWrite:
 			fail("it stops a write that it could have waited for")
-		case plan.Policy != SpareAll && errors.Is(step.Err, ErrStillWriting):
+		case plan.Policy != SpareAll && errors.Is(step.Err, ErrNoGap):
 			fail("a client blocks a drain that somebody has ordered")
 		case succeeded && plan.Purpose == Stop && !committed:
 			fail("the node may stop before the last cut has committed")

@@ -29,6 +29,9 @@ const (
 // Late counts the writes of each [Lateness].
 type Late [Subscription + 1]int
 
+// MayEnd reports whether all of them are meant to.
+func (l Late) MayEnd() bool { return l[Endless]+l[Subscription] == 0 }
+
 // Writes follows those that a drain may have to wait for. The zero value has none.
 type Writes struct {
 	// running has those that the app has been given, until it has answered them or begun to.
