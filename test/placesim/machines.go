@@ -64,6 +64,7 @@ type HostedOutcome struct {
 	Votes int
 	// WritesP99 is the 99th percentile of what writes waited beyond network time. A failover's stop is left out.
 	WritesP99 time.Duration
+	Reads     FarReads
 }
 
 type machine struct {
@@ -229,7 +230,8 @@ func (h *hosted) serve() {
 	for site, s := range h.World.Sites {
 		n := h.Rate(site, h.at)
 		trip := rtt[site][h.primary.site] + queue
-		_, read := quickest(site, h.ready)
+		_, read := quickest(site, h.servesReads)
+		h.noteReads(site, n*mix.CopyReads)
 		o.Requests += n
 		o.Planner += n * (mix.Writes*(trip+commit) + mix.PrimaryReads*max(trip, commit) + mix.CopyReads*read)
 		o.Writes += n * mix.Writes

@@ -57,6 +57,10 @@ func main() {
 			log.Fatal(err)
 		}
 	}
+	if *dayCount > 0 && *faults {
+		playFaultyDays(world)
+		return
+	}
 	if *dayCount > 0 && *noisy {
 		playNoisyDays(world)
 		return
