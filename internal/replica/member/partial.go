@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/partial"
@@ -49,8 +51,22 @@ func (r *run) wantsPartialCopy(p transfer.Progress) bool {
 	if r.partial.Load() != nil || missingBytes < minPartialBytes || !r.refusedRead.Swap(false) {
 		return false
 	}
-	hasRoom := r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/4
-	return hasRoom && r.Spec().ReaderKind() != spec.ReadersNone && !r.Spec().HasAutoReaders()
+	return r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/4 && r.mayReadPartialCopy()
+}
+
+// wantsPartialCopyAtOnce reports whether it is clear from the primary's report that one will be wanted. It then need
+// not wait for a refused read, the image and the full copy's manifest, which take ten round trips.
+func (r *run) wantsPartialCopyAtOnce(ofPrimary status.Report) bool {
+	isForDemand := ofPrimary.Plan.Reason != "" && !ofPrimary.Asleep
+	lacksAll := !disk.HasDir(r.node.Disk, r.files.VolumeDir())
+	if !isForDemand || !lacksAll || ofPrimary.StateBytes < minPartialBytes || !r.mayReadPartialCopy() {
+		return false
+	}
+	return r.FreeBytes() >= r.node.WantedFreeBytes()+2*diskspace.ForCopy(ofPrimary.StateBytes) // The image must still fit.
+}
+
+func (r *run) mayReadPartialCopy() bool {
+	return r.Spec().ReaderKind() != spec.ReadersNone && !r.Spec().HasAutoReaders()
 }
 
 // yieldDiskToFullCopy ends a partial copy once the rest of the full one would not fit beside it. Neither the blocks
@@ -69,7 +85,7 @@ func roomToFinish(p transfer.Progress) (bytes int64) {
 	return diskspace.ForCopy(p.TotalBytes) - p.DoneBytes + marginBytes
 }
 
-func (r *run) startPartialCopy(source id.Node, pace transfer.Pace) {
+func (r *run) startPartialCopy(source id.Node, pace transfer.Pace, awaitImage func()) {
 	feed := func(ctx context.Context) (io.ReadWriteCloser, error) {
 		return r.node.Peers.PromptStreamAbout(ctx, source, partial.Method, r.ID.String())
 	}
@@ -83,7 +99,7 @@ func (r *run) startPartialCopy(source id.Node, pace transfer.Pace) {
 	}
 	r.partial.Store(partial.Start(partial.Config{
 		Sandbox: r.Sandbox, Disk: r.node.Disk, Path: filepath.Join(r.files.Dir, "partial"), Volume: options,
-		Feed: feed, Blocks: blocks, Pace: pace, AskCommitted: r.askLeaderForVersion,
+		Feed: feed, Blocks: blocks, Pace: pace, AskCommitted: r.askLeaderForVersion, AwaitImage: awaitImage,
 	}))
 }
 

@@ -16,6 +16,7 @@
 package partial
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,6 +62,8 @@ type Config struct {
 	Pace         transfer.Pace
 	// AskCommitted asks the leader for its committed version.
 	AskCommitted func(context.Context) (id.Version, error)
+	// AwaitImage returns once the member's own fetch of the app's image has ended.
+	AwaitImage func()
 }
 
 // Copy is one partial copy, from one source. It is safe for concurrent use.
@@ -133,6 +136,7 @@ func (c *Copy) run() (err error) {
 	receiving.Go(func() { c.cancel(feed.Run(c.ctx, c.cfg.Blocks, c.cfg.Pace)) })
 	defer receiving.Wait()
 
+	c.cfg.AwaitImage()
 	s, err := store.New(c.ctx, store.Config{
 		Sandbox: c.cfg.Sandbox, Fail: c.cancel, OnReleases: func(*store.Releases) {}, OnPrepared: func(error) {},
 	}, feed.Volume.Volume)
@@ -166,8 +170,13 @@ func follow(ctx context.Context, feed *transfer.Partial, s *store.Store) error {
 }
 
 // open lets reads in, once the likely blocks have arrived and the copy has caught up.
-func (c *Copy) open(ctx context.Context, feed *transfer.Partial, s *store.Store, began time.Time) error {
-	notify.Await(ctx, feed.Warm())
+func (c *Copy) open(ctx context.Context, feed *transfer.Partial, s *store.Store, began time.Time) (err error) {
+	if !notify.Await(ctx, feed.Warm()) {
+		return context.Cause(ctx)
+	}
+	prepared := make(chan error, 1)
+	go func() { prepared <- s.Reader.Prepare(ctx) }()
+	defer func() { err = cmp.Or(err, <-prepared) }()
 	c.catchUp(ctx, s)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -175,7 +184,7 @@ func (c *Copy) open(ctx context.Context, feed *transfer.Partial, s *store.Store,
 	c.store.Store(s)
 	c.cfg.Sandbox.Record("partial-copy", fmt.Sprintf("answers reads until its full copy arrives: %d bytes received in %v",
 		feed.WireBytes(), time.Since(began).Round(time.Millisecond)))
-	return s.Reader.Prepare(ctx)
+	return s.Reader.Prepare(ctx) // in case the copy had no version for readers before
 }
 
 // follower is what a Copy needs of its store to tell whether it keeps up.
