@@ -19,6 +19,9 @@ const (
 	// A copy is an investment. It must be on course to repay its price while it is kept, and
 	// begins once it has saved this share of it.
 	deposit = 0.02
+	// A region's first copy begins at once if it would save crowdPays of its price in one report,
+	// and at least crowdClients are waiting for a far one at any moment.
+	crowdPays, crowdClients = 0.2, 20
 	// A copy must save minShare of the expected wait, and minCopySaving seconds for each request.
 	minShare, minCopySaving = 0.05, 0.001
 	// exchangeLasts is the time in which an exchange of copies must make up for having had neither.
@@ -59,7 +62,13 @@ func (p *Planner) addCopy(s *survey, future *prospects) Step {
 		to = p.regionsFirst(s, future, to)
 	}
 	w := p.copies[s.Network.sites[to]]
-	left := max(w.untilPaid(deposit*s.copyPrice(), minWait<<p.Memory.patience(s.Now)), p.untilAskingAgain(s, w))
+	left := w.untilPaid(deposit*s.copyPrice(), minWait<<p.Memory.patience(s.Now))
+	// The report behind a new wish covers a second already, and a crowd with no near copy needs no more to prove itself.
+	isCrowd := w.gain >= crowdClients && w.gain*ReportInterval.Seconds() >= crowdPays*s.copyPrice()
+	if isCrowd && s.opens(to) && p.Memory.patience(s.Now) == 0 {
+		left = 0
+	}
+	left = max(left, p.untilAskingAgain(s, w))
 	waiting := cmp.Or(p.whyTooSoon(s, to), whyUnpaid(left), s.History.whyInDoubt(s.Now))
 	return p.copyTo(s, future, to, w.gain, Step{Reason: whyCopy(s, future, w, to), Waiting: waiting})
 }

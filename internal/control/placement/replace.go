@@ -78,9 +78,14 @@ func (p *Planner) replaceCopy(s *survey, future *prospects) Step {
 	if !old.Away {
 		trouble, patience = "limps", CopyTime(s.StateBytes)
 	}
+	// No swing has brought it about that a region has lost its only copy, so pacing does not apply.
+	tooSoon := p.whyTooSoon(s, to)
+	if old.Away && s.Network.toNearest(impaired, rest) > regionRTT {
+		tooSoon = ""
+	}
 	return p.copyTo(s, future, to, w.gain, Step{
 		Reason:  fmt.Sprintf("%s %s, and %s", old.Name, trouble, w.demand(future.present, to)),
-		Waiting: cmp.Or(p.whyTooSoon(s, to), whyUnpaid(max(w.untilPaid(s.copyPrice(), patience), p.untilAskingAgain(s, w)))),
+		Waiting: cmp.Or(tooSoon, whyUnpaid(max(w.untilPaid(s.copyPrice(), patience), p.untilAskingAgain(s, w)))),
 	})
 }
 

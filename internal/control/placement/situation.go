@@ -60,6 +60,8 @@ type Situation struct {
 	Restart
 	// WeakReads says that the reads which go to the primary mostly need no quorum.
 	WeakReads bool
+	// Busy is [mover.Group.Busy].
+	Busy bool
 	// Instance says that the group is one key's, and so has few users.
 	Instance bool
 
@@ -123,7 +125,7 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 			if s.holder[site] == nil || s.standing(n) > s.standing(s.holder[site]) {
 				s.holder[site], s.second[site] = n, s.holder[site]
 			}
-		case n.Usable && s.hasRoom(n, s.Nodes[self]) && (s.vacancy[site] == nil || roomier(n, s.vacancy[site])):
+		case n.Usable && s.hasRoom(n, s.Nodes[self]) && s.isBetterVacancy(n, site):
 			s.vacancy[site] = n
 		}
 		if known && n.Usable {
@@ -168,6 +170,20 @@ func (s *survey) standing(n *Node) (rank int) {
 func (s *survey) hasRoom(n *Node, primary Node) bool {
 	return n.Free.DiskBytes >= s.Needs.DiskBytes && n.Free.MemoryBytes >= s.Needs.MemoryBytes &&
 		n.Free.CPUs >= min(s.Needs.CPUs, primary.Free.CPUs)
+}
+
+// isBetterVacancy keeps a copy off a voter that a busy primary's commits wait for, if its neighbour will do.
+// To build one takes much of a disk and of the processors.
+func (s *survey) isBetterVacancy(n *Node, site int) bool {
+	best := s.vacancy[site]
+	if best == nil {
+		return true
+	}
+	delaysCommits := s.Busy && s.Network.rtt[s.primary][site] <= regionRTT
+	if delaysCommits && n.Votes != best.Votes && !n.Health.Strained() && !best.Health.Strained() {
+		return best.Votes
+	}
+	return roomier(n, best)
 }
 
 // roomier prefers a node that is clearly calmer, then a witness, which has the log already, and then whole idle CPUs.

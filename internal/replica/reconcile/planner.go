@@ -27,6 +27,8 @@ const (
 	// and after surplusPoll if there are copies to give back. Otherwise it sleeps.
 	pendingPoll = 5 * time.Second
 	surplusPoll = time.Minute
+	// For nextCopyWithin after a region's first copy, it looks often, since another region may be waiting for its own.
+	nextCopyWithin = 2 * time.Second
 	// minMemoryBytes is what a copy is taken to need, if the spec asks for less.
 	minMemoryBytes = 256 << 20
 )
@@ -88,6 +90,7 @@ func (r *Reconciler) automatic() bool { return r.cfg.Spec().Placement == spec.Pl
 func (r *Reconciler) keepPlanning() {
 	// A new leader looks once by itself, for a pin or for copies to give back.
 	reported, due := r.cfg.Demand.reported.Wait(), time.After(pendingPoll)
+	var hurriesUntil time.Time
 	for pending := false; r.cfg.Changed.Until(r.ctx, r.automatic) == nil; {
 		select {
 		case <-reported:
@@ -111,11 +114,19 @@ func (r *Reconciler) keepPlanning() {
 		}
 		if step, ok := seen.Due(); ok {
 			err = r.adopt(step, seen.Orders)
+			if err == nil && step.Copy.Opens {
+				hurriesUntil = time.Now().Add(nextCopyWithin)
+			}
 		}
 		if err != nil && r.ctx.Err() == nil {
 			r.cfg.Logger.Info("a planned step was not taken", "error", err)
 		}
-		notify.Sleep(r.ctx, placement.ReportInterval*3/4)
+		if pending && time.Now().Before(hurriesUntil) {
+			due = time.After(0)
+			notify.Sleep(r.ctx, awakePoll)
+		} else {
+			notify.Sleep(r.ctx, placement.ReportInterval*3/4)
+		}
 	}
 }
 
@@ -192,7 +203,7 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 	declared, stateBytes := r.cfg.Spec().Resources, r.stateBytes()
 	s := placement.Situation{
 		Now: time.Now(), Network: topology.Network, History: &r.cfg.Demand.history,
-		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: r.obstacle(g),
+		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: r.obstacle(g), Busy: g.Busy,
 		Needs: placement.Resources{DiskBytes: diskspace.ForCopy(stateBytes), MemoryBytes: max(declared.MemoryBytes, minMemoryBytes), CPUs: declared.CPUs},
 	}
 	s.Restart, s.WeakReads, s.Instance = r.restart(), r.cfg.Spec().HasWeakReads(), id.IsInstance(r.cfg.Service.Name)
