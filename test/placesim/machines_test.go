@@ -63,28 +63,27 @@ func spellAtTheNearCopy() placesim.HostedDay {
 	return asianPeak(func(m int) bool { return m == 2*slices.Index(sites, "seoul") }, 2*time.Minute)
 }
 
-func TestAMildSpellAtTheNearCopyMovesNothing(t *testing.T) {
-	o, calm := playTrouble(t, spellAtTheNearCopy()), playTrouble(t, asianPeak(nil, 0))
+func TestASlightSpellAtTheNearCopyMovesNothing(t *testing.T) {
+	o, calm := playTrouble(t, withholding(0.3, spellAtTheNearCopy())), playTrouble(t, asianPeak(nil, 0))
 	if len(o.Steps) > 0 || o.Votes != calm.Votes {
 		t.Errorf("%d more votes passed, and the steps were %v", o.Votes-calm.Votes, o.Steps)
 	}
 }
 
 func TestAMildSpellAtTheNearCopyStarvesFewWrites(t *testing.T) {
-	if testkit.KnownBug(t, "writes waited for a starved voter") {
-		return
-	}
-	if o := playTrouble(t, spellAtTheNearCopy()); o.StarvedVoter > 3*writesPerSecond {
-		t.Errorf("%.0f writes waited for a starved voter", o.StarvedVoter)
+	if o := playTrouble(t, spellAtTheNearCopy()); len(o.Steps) > 0 || o.StarvedVoter > 3*writesPerSecond {
+		t.Errorf("%.0f writes waited for a starved voter, and the steps were %v", o.StarvedVoter, o.Steps)
 	}
 }
 
-// crippling turns the trouble of an asianPeak from 45% into 70%.
-func crippling(day placesim.HostedDay) placesim.HostedDay {
+// withholding turns the trouble of an asianPeak from 45% into another share.
+func withholding(share float64, day placesim.HostedDay) placesim.HostedDay {
 	mild := day.Withholds
-	day.Withholds = func(m int, at time.Duration) float64 { return mild(m, at) * 70 / 45 }
+	day.Withholds = func(m int, at time.Duration) float64 { return mild(m, at) * share / 0.45 }
 	return day
 }
+
+func crippling(day placesim.HostedDay) placesim.HostedDay { return withholding(0.7, day) }
 
 func TestACripplingSpellAtTheNearCopyMovesOnlyItsVote(t *testing.T) {
 	o := playTrouble(t, crippling(spellAtTheNearCopy()))
@@ -94,9 +93,6 @@ func TestACripplingSpellAtTheNearCopyMovesOnlyItsVote(t *testing.T) {
 }
 
 func TestACripplingSpellAtTheNearCopyStarvesThreeSecondsOfWritesAtMost(t *testing.T) {
-	if testkit.KnownBug(t, "writes waited for a starved voter") {
-		return
-	}
 	o := playTrouble(t, crippling(spellAtTheNearCopy()))
 	if o.StarvedVoter > 3*writesPerSecond {
 		t.Errorf("%.0f writes waited for a starved voter", o.StarvedVoter)
@@ -234,5 +230,15 @@ func TestCopiesGoToTheMachinesThatWillBearThePeak(t *testing.T) {
 	o, err := day.Play()
 	if moves := o.Of(placement.Move); err != nil || len(moves) != 1 || o.StarvedPrimary > 0 {
 		t.Errorf("%.0f writes met a starved primary, and the steps were %v (%v)", o.StarvedPrimary, o.Steps, err)
+	}
+}
+
+// With five copies, the busy continent must have two of them by its peak, though one was lost at the last peak.
+func TestUnderOneReadInAHundredIsFarOnTheReferenceDayWithItsFaults(t *testing.T) {
+	day := days.Day{World: days.Reference(), Seed: seed, Length: 30 * time.Minute, StateBytes: 8 << 30}
+	curve := bench.ReferenceDay(day.Length)
+	o, err := placesim.Calm(day.WithRate(func(site int, at time.Duration) float64 { return curve(sites[site], at) })).Play()
+	if far, later := o.Reads.WorstShares(); err != nil || far == 0 || far > 0.005 || later > 0 {
+		t.Errorf("the reads were %+v, and the steps %v (%v)", o.Reads, o.Steps, err)
 	}
 }

@@ -39,10 +39,11 @@ func (g Group) outdone(n Node) bool {
 }
 
 // tooStrainedToVote asks for less once a neighbour has joined to take the vote, so that it does not go to and fro.
+// It goes by the peak, which two bad seconds raise. See journal/bad-seconds.md.
 func (g Group) tooStrainedToVote(n Node) bool {
-	const recoveredBelow = 0.3
+	const lendsFrom, recoveredBelow = 0.4, 0.25
 	standsIn := func(o Node) bool { return o.Member && o.sharesSite(n) && o.Name != n.Name }
-	return n.Health.Crippled() || n.Health.Strain >= recoveredBelow && slices.ContainsFunc(g.Nodes, standsIn)
+	return n.Health.Peak >= lendsFrom || n.Health.Peak >= recoveredBelow && slices.ContainsFunc(g.Nodes, standsIn)
 }
 
 // yieldsVote reports whether n leaves its site's vote to a calmer node, because every commit of leader's waits for

@@ -23,9 +23,9 @@ func TestAStrainedCopyLendsItsVoteOnlyIfAnotherCopyCanVote(t *testing.T) {
 	w.Busy = false
 	w.ask(AddCopyAt, "y")
 	w.expect("a1:P b1:V x1:W y1:C")
-	w.Busy, w.at("b1").Health = true, limp.Health{Strain: 0.45, Peak: 0.7}
+	w.Busy, w.at("b1").Health = true, strained(0.35)
 	w.expect("a1:P b1:V x1:W y1:C")
-	w.at("b1").Health = strained(0.5)
+	w.at("b1").Health = limp.Health{Strain: 0.1, Peak: 0.4}
 	for range 10 {
 		w.step()
 		if w.count(func(n Node) bool { return n.Voter && n.HasCopy }) <= w.F {
@@ -35,7 +35,7 @@ func TestAStrainedCopyLendsItsVoteOnlyIfAnotherCopyCanVote(t *testing.T) {
 	}
 	w.at("b1").Health = strained(0.35)
 	w.expect("a1:P b1:C b2:W y1:V")
-	w.at("b1").Health = strained(0.25)
+	w.at("b1").Health = strained(0.2)
 	w.expect("a1:P b1:V y1:V")
 	w.at("b1").Health = strained(0.35)
 	w.expect("a1:P b1:V y1:V")
