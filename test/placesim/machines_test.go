@@ -237,7 +237,8 @@ func TestCopiesGoToTheMachinesThatWillBearThePeak(t *testing.T) {
 func TestUnderOneReadInAHundredIsFarOnTheReferenceDayWithItsFaults(t *testing.T) {
 	day := days.Day{World: days.Reference(), Seed: seed, Length: 30 * time.Minute, StateBytes: 8 << 30}
 	curve := bench.ReferenceDay(day.Length)
-	o, err := placesim.Calm(day.WithRate(func(site int, at time.Duration) float64 { return curve(sites[site], at) })).Play()
+	day = day.WithRate(func(site int, at time.Duration) float64 { return curve(sites[site], at) })
+	o, err := placesim.Calm(day).Play()
 	if far, later := o.Reads.WorstShares(); err != nil || far == 0 || far > 0.005 || later > 0 {
 		t.Errorf("the reads were %+v, and the steps %v (%v)", o.Reads, o.Steps, err)
 	}

@@ -99,7 +99,9 @@ func (d *drainer) awaitWrites() {
 func (d *drainer) awaitGap(timeout time.Duration) {
 	writes, until := &d.p.writes, d.p.now()+timeout
 	isGap := func() bool { return writes.Long() == 0 && writes.Late() == drain.Late{} }
-	givesUp := func() bool { return !writes.Late().MayEnd() || d.p.now() >= until || d.isOutOfPatience() || d.hasEnded() }
+	givesUp := func() bool {
+		return !writes.Late().MayEnd() || d.p.now() >= until || d.isOutOfPatience() || d.hasEnded()
+	}
 	d.m.await(func() bool { return isGap() || givesUp() }, func() { d.next(nil, !givesUp()) })
 }
 

@@ -16,13 +16,14 @@ import (
 	"github.com/driftwell/driftwell/test/placesim"
 )
 
-var faults = flag.Bool("faults", false, "with -days, strike the main job's two faults, and count the reads that are far")
+var faults = flag.Bool("faults", false, "with -days, strike the main job's two faults, and count the far reads")
 
 // playFaultyDays plays the reference day at several lengths, and then the generated ones.
 func playFaultyDays(world days.World) {
 	fmt.Println("Simulated, at session, in network time. Far reads are those of the continent that has the most.")
 	for _, size := range []struct{ minutes, gib int64 }{{6, 1}, {10, 1}, {30, 8}} {
-		day := days.Day{World: days.Reference(), Length: time.Duration(size.minutes) * time.Minute, StateBytes: size.gib << 30}
+		length := time.Duration(size.minutes) * time.Minute
+		day := days.Day{World: days.Reference(), Length: length, StateBytes: size.gib << 30}
 		curve := bench.ReferenceDay(day.Length)
 		rate := func(site int, at time.Duration) float64 { return curve(string(day.World.Sites[site].Name), at) }
 		reportFaultyDays(fmt.Sprint("The reference day in ", day.Length), []days.Day{day.WithRate(rate)})

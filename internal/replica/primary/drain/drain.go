@@ -110,7 +110,7 @@ type Step struct {
 	Unhurried bool
 	// Brief has a Hold fail as soon as a write has kept the gate shut for [SlowWrite].
 	Brief bool
-	Err       error
+	Err   error
 }
 
 // Facts is how the last step ended, and how things stand now.

@@ -46,7 +46,8 @@ func TestEveryDrainEndsAndSucceedsOnlyAtRest(t *testing.T) {
 			case AwaitGap:
 				f.Waited = rng.IntN(4) > 0
 			case Hold:
-				if inGap := len(taken) > 1 && taken[len(taken)-2] == AwaitGap; plan.Policy == SpareAll && !(inGap && step.Brief) {
+				isBriefInGap := step.Brief && taken[len(taken)-2] == AwaitGap
+				if plan.Policy == SpareAll && !isBriefInGap {
 					fail("a move that nobody has ordered holds writes for a slow one")
 				}
 				atRest, committed = rng.IntN(4) > 0, false
