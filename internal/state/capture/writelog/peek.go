@@ -16,10 +16,16 @@ const (
 	unreadable = math.MaxUint32
 )
 
-// peekProgram is attached to nothing. It is run with the address of a structure and an offset.
+// peekProgram is attached to nothing. It is run with the address of a structure, an offset, and the address of a guard.
+// Unless that is zero it reads the guard first, and fails if the guard is not zero.
 func peekProgram() code {
 	return code{
-		asm.LoadMem(asm.R0, asm.R1, 0, asm.DWord), asm.LoadMem(asm.R6, asm.R1, 8, asm.DWord),
+		asm.LoadMem(asm.R7, asm.R1, 0, asm.DWord), asm.LoadMem(asm.R6, asm.R1, 8, asm.DWord),
+		asm.LoadMem(asm.R3, asm.R1, 16, asm.DWord), asm.JEq.Imm(asm.R3, 0, "open"),
+		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, int32(scratchSlot)),
+		asm.Mov.Imm(asm.R2, 4), asm.FnProbeReadKernel.Call(), asm.JNE.Imm(asm.R0, 0, "failed"),
+		asm.LoadMem(asm.R0, asm.RFP, scratchSlot, asm.Word), asm.JNE.Imm(asm.R0, 0, "failed"),
+		asm.Mov.Reg(asm.R0, asm.R7).WithSymbol("open"),
 		asm.JNE.Imm(asm.R0, thisTask, "read"), asm.FnGetCurrentTask.Call(),
 		asm.Mov.Reg(asm.R3, asm.R0).WithSymbol("read"), asm.Add.Reg(asm.R3, asm.R6),
 		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, int32(scratchSlot)),
@@ -31,7 +37,12 @@ func peekProgram() code {
 
 // peek returns four bytes of one of the kernel's structures. The library's Run would allocate, at every cut.
 func (p *Programs) peek(structure uint64, offset int32) uint32 {
-	arguments := [...]uint64{structure, uint64(offset)}
+	return p.peekPast(0, structure, offset)
+}
+
+// peekPast is peek, but gives unreadable unless the four bytes at the address guard, which it reads first, are zero.
+func (p *Programs) peekPast(guard, structure uint64, offset int32) uint32 {
+	arguments := [...]uint64{structure, uint64(offset), guard}
 	attr := struct { // the start of bpf_attr's test
 		program, result uint32
 		_               [32]byte

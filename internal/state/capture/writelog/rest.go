@@ -48,6 +48,6 @@ func (p *Programs) RestOf(fd int) (isAtRest func() bool) {
 		return func() bool { return false }
 	}
 	return func() bool { // In this order, to catch a call that dirties a page and ends.
-		return p.peek(inode, r.inodeLock) == 0 && p.peek(inode, l.inodeCache+r.cacheFlags)>>cacheOptionBits == 0
+		return p.peekPast(inode+uint64(r.inodeLock), inode, l.inodeCache+r.cacheFlags)>>cacheOptionBits == 0
 	}
 }
