@@ -8,7 +8,10 @@ import (
 // Client names the sender for the purpose of fair shares, as [ClientAt] does. The
 // gateway puts its address first in X-Forwarded-For.
 func (r *Request) Client() string {
-	first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",")
+	var first string
+	if lines := r.Header["X-Forwarded-For"]; len(lines) > 0 {
+		first, _, _ = strings.Cut(lines[0], ",")
+	}
 	return ClientAt(first)
 }
 

@@ -36,7 +36,10 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request, vouched []string) 
 	sender := exchange.ParseAddress(r.RemoteAddr)
 	trusted := p.include(sender)
 	for name := range h {
-		plain := strings.Map(asInCGI, name)
+		plain := name
+		if !isPlainName(name) {
+			plain = strings.Map(asInCGI, name)
+		}
 		alias := plain != name
 		if alias {
 			plain = http.CanonicalHeaderKey(plain)
@@ -49,12 +52,13 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request, vouched []string) 
 			delete(h, name)
 		}
 	}
-	set := fieldSetter(h, 3)
-	if sender.IsValid() {
-		set("X-Forwarded-For", p.chain(h["X-Forwarded-For"], sender))
+	set, client := fieldSetter(h, 4), ""
+	if sender.IsValid() { // Otherwise it is not trusted either, and the field is gone.
+		chain := p.chain(h["X-Forwarded-For"], sender)
+		set("X-Forwarded-For", chain)
+		client, _, _ = strings.Cut(chain, ",")
 	}
-	client, _, _ := strings.Cut(h.Get("X-Forwarded-For"), ",")
-	h["X-Real-Ip"] = []string{client}
+	set("X-Real-Ip", client)
 	if trusted { // A proxy passes on such fields as it does not know.
 		for name := range h {
 			if exchange.NamesClientAddress(name) {
@@ -68,6 +72,17 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request, vouched []string) 
 	} else {
 		set("X-Forwarded-Proto", "http")
 	}
+}
+
+// isPlainName reports whether a name has only ASCII's letters, digits and hyphens, as nearly all do.
+func isPlainName(name string) bool {
+	for _, b := range []byte(name) {
+		isLetter := 'a' <= b|0x20 && b|0x20 <= 'z'
+		if !isLetter && b != '-' && (b < '0' || b > '9') {
+			return false
+		}
+	}
+	return true
 }
 
 // asInCGI makes a hyphen of all punctuation, which CGI and the interfaces derived from it do not tell apart.

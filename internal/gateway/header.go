@@ -26,6 +26,14 @@ func fieldSetter(h http.Header, fields int) func(name, value string) {
 	}
 }
 
+// firstOf is [http.Header.Get] for the lines of a field whose name is canonical already.
+func firstOf(lines []string) string {
+	if len(lines) == 0 {
+		return ""
+	}
+	return lines[0]
+}
+
 // isHopByHop reports whether a field always describes one connection and not the message (RFC 9110, section 7.6.1).
 func isHopByHop(canonicalName string) bool {
 	switch canonicalName {

@@ -34,6 +34,15 @@ type clientRequest struct {
 	// isCutShort is set if only part of a buffered body has been relayed.
 	isCutShort bool
 	early      earlyBody
+	// sender is [exchange.Request.Client], once there has been a request.
+	sender string
+}
+
+func (v *clientRequest) client() string {
+	if v.sender != "" {
+		return v.sender
+	}
+	return v.cfg.Proxies.clientOf(v.r)
 }
 
 // begin reads the request's session, and returns a problem if the request cannot be served under it, or at all.
@@ -143,6 +152,7 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 	if p != nil {
 		return nil, p
 	}
+	v.sender = req.Client()
 	req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
 	if !req.Write {
 		req.SetRouting(v.svc.Router.Digest())

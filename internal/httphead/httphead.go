@@ -44,35 +44,49 @@ func read(text []byte) (h head, ok bool) {
 		}
 		return part
 	}
-	first, rest, _ := strings.Cut(string(text[:end+len(lineEnd)]), lineEnd)
+	all := string(text[:end+len(lineEnd)])
+	first, rest, ok := cutLine(all)
 	lines := strings.Count(rest, "\n")
 	h = head{firstLine: own(first), header: make(http.Header, lines), bytes: end + 2*len(lineEnd)}
-	for values := make([]string, lines); rest != ""; values = values[1:] {
-		var line string
-		line, rest, _ = strings.Cut(rest, lineEnd)
-		name, value, hasColon := strings.Cut(line, ":")
-		if !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+	var lengths, connection []string
+	forbidsCaches := false
+	for values := make([]string, lines); ok && rest != ""; values = values[1:] {
+		var name, value string
+		if name, rest = cutName(rest); name == "" {
 			return h, false
 		}
-		name, values[0] = own(http.CanonicalHeaderKey(name)), own(strings.Trim(value, " \t"))
+		value, rest, ok = cutLine(rest)
+		name, values[0] = own(name), own(trimBlanks(value))
+		list := values[:1:1]
 		if earlier := h.header[name]; earlier != nil {
-			h.header[name] = append(earlier, values[0])
-		} else {
-			h.header[name] = values[:1:1]
+			list = append(earlier, values[0])
+		}
+		h.header[name] = list
+		switch name {
+		case "Transfer-Encoding", "Trailer":
+			return h, false
+		case "Content-Length":
+			lengths = list
+		case "Connection":
+			connection = list
+		case "Pragma":
+			forbidsCaches = list[0] == "no-cache"
 		}
 	}
-	h.bodyBytes, ok = statedLength(h.header)
-	if pragma := h.header["Pragma"]; pragma != nil && pragma[0] == "no-cache" && h.header["Cache-Control"] == nil {
+	if !ok {
+		return h, false
+	}
+	if forbidsCaches && h.header["Cache-Control"] == nil {
 		h.header["Cache-Control"] = []string{"no-cache"}
 	}
-	return h, ok && httpguts.ValidHeaderFieldValue(first)
+	h.bodyBytes, ok = statedLength(lengths, connection)
+	return h, ok
 }
 
 // statedLength reports false unless the message plainly ends after its body, and leaves its connection open.
-func statedLength(h http.Header) (bodyBytes int64, ok bool) {
-	connection, lengths := h["Connection"], h["Content-Length"]
+func statedLength(lengths, connection []string) (bodyBytes int64, ok bool) {
 	keepsAlive := connection == nil || len(connection) == 1 && strings.EqualFold(connection[0], "keep-alive")
-	if !keepsAlive || h["Transfer-Encoding"] != nil || h["Trailer"] != nil || len(lengths) > 1 {
+	if !keepsAlive || len(lengths) > 1 {
 		return 0, false
 	} else if lengths == nil {
 		return -1, true

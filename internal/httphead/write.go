@@ -5,8 +5,6 @@ import (
 	"net/textproto"
 	"slices"
 	"strings"
-
-	"golang.org/x/net/http/httpguts"
 )
 
 // usualFields is how many names fit on the stack.
@@ -20,11 +18,16 @@ func Append(text []byte, h http.Header, skip func(name string) bool) []byte {
 	}
 	fields := make([]field, 0, usualFields)
 	for name, values := range h {
-		if len(values) > 0 && (skip == nil || !skip(name)) && httpguts.ValidHeaderFieldName(name) {
+		if len(values) > 0 && (skip == nil || !skip(name)) && name != "" && span(name, &inName) == len(name) {
 			fields = append(fields, field{name, values})
 		}
 	}
-	slices.SortFunc(fields, func(a, b field) int { return strings.Compare(a.name, b.name) })
+	slices.SortFunc(fields, func(a, b field) int {
+		if a.name[0] != b.name[0] {
+			return int(a.name[0]) - int(b.name[0])
+		}
+		return strings.Compare(a.name, b.name)
+	})
 	for _, f := range fields {
 		for _, value := range f.values {
 			if strings.IndexByte(value, '\n') >= 0 || strings.IndexByte(value, '\r') >= 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -26,11 +28,14 @@ type metrics struct {
 	// waits has no label for the service: a fleet's worth would swamp a scrape.
 	waits      *prometheus.HistogramVec
 	dnsAnswers *prometheus.CounterVec
+
+	seriesMu sync.Mutex
+	series   map[requestLabels]requestSeries
 }
 
 func newMetrics(n *node) *metrics {
 	m := &metrics{
-		node: n,
+		node: n, series: map[requestLabels]requestSeries{},
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "driftwell_requests_total",
 			Help: "Requests that this gateway answered. error is Driftwell's own code, if any.",
@@ -50,13 +55,40 @@ func newMetrics(n *node) *metrics {
 	return m
 }
 
+// requestLabels choose a requestSeries.
+type requestLabels struct {
+	service string
+	write   bool
+	status  int
+	code    exchange.Code
+}
+
+type requestSeries struct {
+	count prometheus.Counter
+	waits prometheus.Observer
+}
+
 func (m *metrics) observe(o gateway.Observation) {
-	kind := "read"
-	if o.Write {
-		kind = "write"
+	series := m.seriesOf(requestLabels{o.Service, o.Write, o.Status, o.Code})
+	series.count.Inc()
+	series.waits.Observe(o.Duration.Seconds())
+}
+
+// seriesOf spares the library from hashing and checking every label of every request.
+func (m *metrics) seriesOf(labels requestLabels) requestSeries {
+	m.seriesMu.Lock()
+	defer m.seriesMu.Unlock()
+	series, known := m.series[labels]
+	if !known {
+		kind := "read"
+		if labels.write {
+			kind = "write"
+		}
+		series.count = m.requests.WithLabelValues(labels.service, kind, strconv.Itoa(labels.status), string(labels.code))
+		series.waits = m.waits.WithLabelValues(kind)
+		m.series[labels] = series
 	}
-	m.requests.WithLabelValues(o.Service, kind, strconv.Itoa(o.Status), string(o.Code)).Inc()
-	m.waits.WithLabelValues(kind).Observe(o.Duration.Seconds())
+	return series
 }
 
 func (m *metrics) observeDNS(code string, site id.Site) {

@@ -58,7 +58,7 @@ func IsWithin(name, dir string) bool {
 }
 
 // mayCacheInScratch reports whether any scratch directory could hold what an app has derived from its data.
-func (s Spec) mayCacheInScratch() bool {
+func (s *Spec) mayCacheInScratch() bool {
 	inSidecar := func(c Sidecar) bool { return slices.ContainsFunc(c.RootScratch, mayCache) }
 	return len(s.Scratch) > 0 || slices.ContainsFunc(s.RootScratch, mayCache) || slices.ContainsFunc(s.Sidecars, inSidecar)
 }

@@ -287,6 +287,9 @@ func (s Spec) ReaderKind() Readers {
 	return s.Readers
 }
 
+// RunsReaders reports whether [Spec.ReaderKind] is any. Every read asks, so it does not copy the spec.
+func (s *Spec) RunsReaders() bool { return !s.Stopped && s.Readers != ReadersNone }
+
 // HasAutoReaders reports whether readers' answers must be compared with the primary's before any is used.
 func (s Spec) HasAutoReaders() bool { return s.Readers == ReadersAuto && !s.Stopped }
 

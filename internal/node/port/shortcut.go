@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/httphead"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // Read returns the next bytes that are not a request which has been refused or served here.
@@ -102,8 +103,8 @@ func (c *plainConn) maySkipServer(r *http.Request) bool {
 func (c *plainConn) serve(r *http.Request) (reusable bool) {
 	defer c.port.servers.end()
 	defer func() { c.port.logPanic(recover()) }()
-	ctx, cancel := context.WithCancel(c.open)
-	defer cancel()
+	ctx := notify.WithLazyCancel(c.open)
+	defer ctx.Cancel(nil)
 	w := newResponse(c)
 	c.port.handler.ServeHTTP(w, r.WithContext(ctx))
 	reusable = w.finish()
