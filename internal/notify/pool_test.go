@@ -13,6 +13,11 @@ import (
 func TestPoolRunsAllAtOnceKeepsAFewAndThenNone(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		var p Pool
+		idle := func() int {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return len(p.idle)
+		}
 		for range 2 {
 			var begun atomic.Int64
 			finish := make(chan struct{})
@@ -20,13 +25,13 @@ func TestPoolRunsAllAtOnceKeepsAFewAndThenNone(t *testing.T) {
 				p.Go(func() { begun.Add(1); <-finish })
 			}
 			synctest.Wait()
-			if begun.Load() != 2*maxIdle || len(p.idle) != 0 {
-				t.Fatalf("%d have begun, and %d goroutines are idle", begun.Load(), len(p.idle))
+			if begun.Load() != 2*maxIdle || idle() != 0 {
+				t.Fatalf("%d have begun, and %d goroutines are idle", begun.Load(), idle())
 			}
 			close(finish)
 			synctest.Wait()
-			if len(p.idle) != maxIdle {
-				t.Fatalf("%d goroutines were kept", len(p.idle))
+			if idle() != maxIdle {
+				t.Fatalf("%d goroutines were kept", idle())
 			}
 		}
 		<-time.After(3 * idlePatience)
