@@ -36,8 +36,6 @@ import (
 const (
 	// lease is how long a Keeper stands by after it was last asked to. It outlasts a renewal that fails.
 	lease = 2*renewal + renewal/2
-	// catchUpInterval bounds what is left to do at a promotion. A shorter one stores hot blocks more often.
-	catchUpInterval = 200 * time.Millisecond
 	// maxRemakes bounds the mounts that one request may cost, if the layer keeps changing.
 	maxRemakes = 3
 	// fillStep bounds how long a promotion waits for the mount to be free.
@@ -234,7 +232,7 @@ func (k *Keeper) choose(need Need) (wanted []volume.Extent, limitBytes int64) {
 
 // follow keeps a mount up to date and fills it, until it is gone.
 func (k *Keeper) follow(ctx context.Context, m *mount) {
-	for caughtUp := (time.Time{}); ; {
+	for pace := new(catchUpPace); ; {
 		filled := false
 		err := k.use(m, func() (err error) {
 			if time.Now().After(m.expires) {
@@ -243,8 +241,9 @@ func (k *Keeper) follow(ctx context.Context, m *mount) {
 			if err := k.dropOutdatedContainer(m); err != nil {
 				return err
 			}
-			if time.Since(caughtUp) >= catchUpInterval {
-				if caughtUp, err = time.Now(), m.CatchUp(); err != nil {
+			committed, _, _ := k.cfg.Volume.Committed()
+			if pace.isDue(time.Now(), m.expires.Add(-lease), committed) {
+				if err := m.CatchUp(); err != nil {
 					return err
 				}
 			}
