@@ -59,6 +59,7 @@ type instance struct {
 	used    bool      // it has been given a read
 	answers int       // that were fit to use
 	paused  bool      // it admits no read, so that it can advance
+	rests   bool      // it has fallen behind because nobody reads, and admits no read until it has advanced
 	stuck   time.Time // since when slow reads have kept it from advancing, if they do
 	pinned  bool      // it is live, but rule 5 keeps it at its version until it is replaced
 	retired bool      // it will admit no read again
@@ -69,7 +70,7 @@ type instance struct {
 }
 
 func (in *instance) admits(atLeast id.Version) bool {
-	return in != nil && !in.paused && in.at.version >= atLeast && len(in.reads) < maxRunning
+	return in != nil && !in.paused && !in.rests && in.at.version >= atLeast && len(in.reads) < maxRunning
 }
 
 // advances reports whether the instance can be moved to later versions.

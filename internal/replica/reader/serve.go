@@ -153,6 +153,8 @@ func (r *Reader) enqueue(now time.Time, req *exchange.Request, atLeast id.Versio
 	if r.current == nil || r.current.at.version < atLeast {
 		r.demand.add(atLeast)
 		r.wakeSupervisor()
+	} else if r.current.rests {
+		r.wakeSupervisor()
 	}
 	if wait, ok := r.expectedWait(now, atLeast); !ok || wait >= r.patience(atLeast, req.MaxWait) || len(r.waiters) >= maxWaiting {
 		return nil, nil

@@ -16,6 +16,9 @@ const (
 	// An app may give its answer a moment before it lets go of its locks.
 	unlockGrace = 50 * time.Millisecond
 	unlockPoll  = 100 * time.Microsecond
+	// A live reader that has had no read for unreadAfter moves only once in unreadRefresh, and before its next read.
+	// That spares it most versions of the pages that are written again and again.
+	unreadAfter, unreadRefresh = 2 * time.Second, 250 * time.Millisecond
 )
 
 // supervise makes every decision to start, move or stop a container that no failure forces.
@@ -125,15 +128,23 @@ func (r *Reader) advanceIfDue(now time.Time) (next time.Time) {
 		return never
 	}
 	resume := func() {
-		in.paused = false
+		in.paused, in.rests = false, false
 		r.admitWaiters(time.Now())
 	}
 	if r.newest == nil || in.at == r.newest {
 		resume()
 		return never
 	}
-	if wanted, _ := r.wanted(); !wanted && !in.paused && r.spare == nil && now.Before(in.moved.Add(liveRefresh)) {
-		return in.moved.Add(liveRefresh)
+	if wanted, _ := r.wanted(); !wanted && !in.paused && r.spare == nil {
+		due := in.moved.Add(liveRefresh)
+		if isUnread := len(in.reads) == 0 && len(r.waiters) == 0 && now.Sub(r.lastRead) >= unreadAfter; isUnread {
+			due, in.rests = in.moved.Add(unreadRefresh), true
+		} else if in.rests {
+			due = now
+		}
+		if now.Before(due) {
+			return due
+		}
 	}
 	if len(in.reads) == 0 {
 		r.advance(in)
