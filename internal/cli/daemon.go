@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/hugepages"
 	"github.com/driftwell/driftwell/internal/node"
 	"github.com/driftwell/driftwell/internal/node/datadir"
 	"github.com/driftwell/driftwell/internal/node/logqueue"
@@ -97,6 +98,7 @@ func newNodeCommand() *cobra.Command {
 			f.Logger = f.log.logger(queue)
 			defer tuneCollector()()
 			defer threads.Fit(leastThreads)()
+			defer hugepages.Keep()()
 			f.Version = buildInfo().Version
 			f.Rewound = func() { crashAfterRestore(cmd.ErrOrStderr(), f.EraseMemos()) }
 			// As after a mistake in the flags, systemd leaves it down. It would otherwise take over at the other's next restart.

@@ -68,14 +68,14 @@ func Fit(least int) (stop func()) {
 		defer runtime.SetDefaultGOMAXPROCS()
 		monitor, hurried := findMonitor(), 0
 		defer monitor.setSlowed(false)
-		g, at, used := newGovernor(least, most), time.Now(), cpuTime()
+		g, at, used := newGovernor(least, most), time.Now(), CPUTime()
 		for timer := time.NewTimer(interval); ; timer.Reset(time.Until(at.Add(interval))) {
 			select {
 			case <-stopping:
 				return
 			case <-timer.C:
 			}
-			now, total := time.Now(), cpuTime()
+			now, total := time.Now(), CPUTime()
 			took := now.Sub(at)
 			g.least = max(least, int(burst.Load()/burstPerThread))
 			if was := g.threads; g.observe((total-used).Seconds()/took.Seconds(), took-interval) != was {
@@ -95,7 +95,8 @@ func Fit(least int) (stop func()) {
 	})
 }
 
-func cpuTime() time.Duration {
+// CPUTime returns what the process has used so far.
+func CPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
