@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -58,11 +57,7 @@ func BenchmarkFleet(b *testing.B) {
 	}
 	for _, nodes := range numbers(b, *fleetNodes) {
 		b.Run(fmt.Sprint(nodes, "-nodes"), func(b *testing.B) {
-			direct := !relayFits(b, nodes)
-			if direct {
-				Progressf("the limit on open files is too low to relay between %d nodes, so they are no distance apart", nodes)
-			}
-			c := rig.UpWith(b, devcluster.Options{Topology: fleetTopology(nodes), Direct: direct})
+			c := rig.Up(b, fleetTopology(nodes))
 			runFleet(b, c, devFaults{c})
 		})
 	}
@@ -78,13 +73,6 @@ func numbers(b *testing.B, list string) (all []int) {
 }
 
 func phase(name string) bool { return slices.Contains(strings.Split(*fleetPhases, ","), name) }
-
-func relayFits(b *testing.B, nodes int) bool {
-	const descriptorsPerPair = 8 // two for each of three connections, and some copies
-	var limit syscall.Rlimit
-	must(b, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
-	return uint64(nodes*nodes*descriptorsPerPair) < limit.Max
-}
 
 // fleetTopology has one node at each site: the reference network's, and invented ones.
 func fleetTopology(nodes int) devcluster.Topology {

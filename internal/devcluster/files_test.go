@@ -20,12 +20,16 @@ func TestAStoppingNodeGetsAsLongAsItsUnitWouldGiveIt(t *testing.T) {
 	}
 }
 
-func TestTooManyNodesForTheLimitOnFilesAreRefusedAtOnce(t *testing.T) {
+func TestNoNumberOfNodesNeedsManyOpenFiles(t *testing.T) {
+	const mostFiles = 8192
 	var files unix.Rlimit
 	testkit.Check(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &files))
-	topology := Topology{Sites: []Site{{Name: "london", Nodes: maxNodes}}}
-	_, err := newPlan(Options{Topology: topology})
-	if refused := err != nil && strings.Contains(err.Error(), "ulimit -n"); refused != (topology.RelayFiles() > files.Max) {
-		t.Errorf("with a limit of %d files: %v", files.Max, err)
+	for _, nodes := range []int{mostRelayedNodes, mostRelayedNodes + 1, maxNodes} {
+		topology := Topology{Sites: []Site{{Name: "london", Nodes: nodes}}}
+		_, err := newPlan(Options{Topology: topology})
+		refused := err != nil && strings.Contains(err.Error(), "ulimit -n")
+		if needed := topology.RelayFiles(); needed > mostFiles || refused != (needed > files.Max) {
+			t.Errorf("%d nodes need %d files, with a limit of %d: %v", nodes, needed, files.Max, err)
+		}
 	}
 }

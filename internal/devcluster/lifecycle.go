@@ -42,10 +42,8 @@ type Options struct {
 	Topology Topology
 	// Extra applies to every start of every node.
 	Extra Extra
-	// Direct lets nodes reach each other without the relay, which takes six descriptors
-	// for each ordered pair. They are then no distance apart, and no link can be cut.
-	// So it is off by default. Turn it on for a fleet whose relay would pass the limit on descriptors. No other gain was measured, and
-	// no journal entry covers it.
+	// Direct lets nodes reach each other without the relay, and so saves its CPU. They are then no distance apart, and
+	// no link can be cut, so it is off by default. Turn it on to measure throughput. See journal/many-instances.md.
 	Direct bool
 	// EndWithCaller takes the cluster down when this process ends, however it does.
 	EndWithCaller bool

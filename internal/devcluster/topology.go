@@ -211,11 +211,14 @@ func (s Site) nodeNames() []string {
 }
 
 // RelayFiles returns how many open files it takes to relay between all the nodes:
-// two for each of a pair's three connections, each way.
+// two for each of a pair's three connections, each way. Those of a large cluster are routed, and take none.
 func (t Topology) RelayFiles() uint64 {
 	var nodes uint64
 	for _, site := range t.Sites {
 		nodes += uint64(max(site.Nodes, 1))
+	}
+	if nodes > mostRelayedNodes {
+		return 0
 	}
 	return 6 * nodes * (nodes - 1)
 }

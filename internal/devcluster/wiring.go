@@ -25,6 +25,9 @@ const (
 	catalogMembers = 3
 	// signers is how many of the first nodes hold the authority's key.
 	signers = 3
+	// A relayed connection takes two descriptors, and each node makes up to four to every other. Beyond
+	// mostRelayedNodes their packets are routed instead, which takes none.
+	mostRelayedNodes = 32
 )
 
 // wire decides every machine's addresses, credentials and command line.
@@ -195,7 +198,8 @@ func (s *supervisor) wirePeers() (advertised map[string]string, err error) {
 			advertised[m.name] = m.peer
 		}
 	}
-	if s.plan.Topology.LossPercent == nil {
+	isLarge := len(s.nodes) > mostRelayedNodes && !s.plan.Direct
+	if s.plan.Topology.LossPercent == nil && !isLarge {
 		return advertised, nil
 	}
 	routed, err := s.network.Route(listeners)

@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // maxPacketsInFlight bounds one path. It fills 1 Gbit/s over a one-way delay of 190 ms.
@@ -23,7 +27,7 @@ type router struct {
 	byAlias    map[netip.Addr]*endpoint
 	byIP       map[netip.Addr]*endpoint
 	byListener map[netip.AddrPort]*endpoint
-	inFlight   map[*path]chan *piece
+	inFlight   map[*path]*packetQueue
 }
 
 type endpoint struct {
@@ -44,7 +48,7 @@ func (n *Network) Route(listeners map[string]netip.AddrPort) (map[string]netip.A
 	}
 	context.AfterFunc(n.ctx, func() { _ = tunnel.Close() })
 	r := &router{
-		network: n, tunnel: tunnel, inFlight: map[*path]chan *piece{},
+		network: n, tunnel: tunnel, inFlight: map[*path]*packetQueue{},
 		byAlias: map[netip.Addr]*endpoint{}, byIP: map[netip.Addr]*endpoint{}, byListener: map[netip.AddrPort]*endpoint{},
 	}
 	routed := map[string]netip.AddrPort{}
@@ -98,22 +102,45 @@ func (r *router) send(p *path, s segment) {
 	}
 	packets := r.inFlight[p]
 	if packets == nil {
-		packets = make(chan *piece, maxPacketsInFlight)
+		packets = &packetQueue{added: make(chan struct{}, 1)}
 		r.inFlight[p] = packets
 		r.network.running.Go(func() { r.deliver(p, packets) })
 	}
-	select {
-	case packets <- &piece{data: bytes.Clone(s), due: sent.Add(p.delay(state))}:
-	default:
-	}
+	packets.push(piece{data: bytes.Clone(s), due: sent.Add(p.delay(state))})
 }
 
-func (r *router) deliver(p *path, packets <-chan *piece) {
-	for ctx := r.network.ctx; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case packet := <-packets:
+// packetQueue holds those of one path. It takes memory only as it fills, since a cluster may have thousands of paths.
+type packetQueue struct {
+	added   chan struct{}
+	count   atomic.Int32
+	mu      sync.Mutex
+	packets []piece
+}
+
+// push drops a packet for which there is no room.
+func (q *packetQueue) push(packet piece) {
+	if q.count.Load() >= maxPacketsInFlight {
+		return
+	}
+	q.count.Add(1)
+	q.mu.Lock()
+	q.packets = append(q.packets, packet)
+	q.mu.Unlock()
+	notify.Wake(q.added)
+}
+
+// takeAll leaves them counted.
+func (q *packetQueue) takeAll() (packets []piece) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	packets, q.packets = q.packets, nil
+	return packets
+}
+
+func (r *router) deliver(p *path, q *packetQueue) {
+	for ctx := r.network.ctx; notify.Await(ctx, q.added); {
+		for _, packet := range q.takeAll() {
+			q.count.Add(-1)
 			if r.network.clock.sleepUntil(ctx, packet.due) != nil || !p.state.Load().open() {
 				continue
 			}
