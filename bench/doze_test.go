@@ -12,22 +12,23 @@ import (
 
 // BenchmarkDoze times the first request to apps that doze, and to apps that sleep, and says what each costs meanwhile.
 func BenchmarkDoze(b *testing.B) {
-	const services, rest = 40, "3s"
+	const services = 40
 	c := rig.Up(b, rig.Sites(0, "london", "paris", "dublin"))
 	f := newFleet(b, c, devFaults{c})
 	f.operatorOwnsAll = true
 	deployer := f.deployer(images.Quaystall)
-	for _, key := range []string{"sleep", "doze"} {
+	for _, each := range [][2]string{{"sleep", "9s"}, {"doze", "10s"}} { // A shorter sleep has no doze.
+		key, rest := each[0], each[1]
 		apps := make([]fleetTenant, services)
 		for i := range apps {
 			apps[i].name = fmt.Sprint(key, "-", i)
 		}
 		before := f.scrape()
 		f.forEach(apps, 4, "deploying", func(t *fleetTenant) (err error) {
-			*t, err = deployer(Quaystall().With(rig.Spec{"name": t.name, key: rest}), f.nodes[0])
+			*t, err = deployer(Quaystall().With(rig.Spec{"name": t.name, "sleep": rest}), f.nodes[0])
 			return err
 		})
-		Hold(b, 15*time.Second)
+		Hold(b, 25*time.Second)
 		idle := f.scrape()
 		Hold(b, idleWindow)
 		after := f.scrape()

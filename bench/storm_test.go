@@ -26,6 +26,7 @@ var (
 	stormServices = flag.Int("storm-services", 1000, "its services, of which half are woken at once")
 	stormRate     = flag.Float64("storm-rate", 200, "the requests a second to those that stay awake, all together")
 	stormSeeds    = flag.String("storm-seeds", "1,2,3", "each chooses who is woken, who stays awake, and their requests")
+	stormSleep    = flag.String("storm-sleep", "10s", "the services' sleep; below 10s no app dozes")
 	stormPhases   = flag.String("storm-phases", "wake,restart", "what it measures")
 )
 
@@ -93,7 +94,8 @@ func (s *storm) deploy() {
 	}
 	deployer, began := s.deployer(images.Quaystall), time.Now()
 	s.forEach(s.tenants, atOnce, "deploying", func(t *fleetTenant) (err error) {
-		*t, err = deployer(Quaystall().With(rig.Spec{"name": t.name, "archive": "none", "sleep": "10s"}), t.home)
+		spec := Quaystall().With(rig.Spec{"name": t.name, "archive": "none", "sleep": *stormSleep})
+		*t, err = deployer(spec, t.home)
 		return err
 	})
 	s.table.Notef(fmt.Sprint(len(s.tenants), " deploys"), "%.0f s", time.Since(began).Seconds())

@@ -18,7 +18,6 @@ func checkNewKeys(declared spec.Spec, allows func(version.Feature) bool) error {
 	}{
 		{"secrets", declared.SecretsFile != "", version.SecretRefs},
 		{"readers: auto", declared.Readers == spec.ReadersAuto, version.AutoReaders},
-		{"doze", declared.Dozes, version.Dozing},
 		{"at_deploy", len(declared.DeployJobs()) > 0, version.DeployJobs},
 		{"graphql` and `jsonrpc", declared.HasReadsByBody(), version.ReadsByBody},
 	} {

@@ -11,7 +11,6 @@ import (
 func TestKeysThatThePreviousReleaseCannotReadWaitForTheUpgrade(t *testing.T) {
 	for keys, isNew := range map[string]bool{
 		"secrets: a.env": true,
-		"doze: 5m":       true,
 		"readers: auto":  true,
 		"reads: [{match: POST /graphql, graphql: queries}]":     true,
 		"sidecars: {a: {image: a, run: once, at_deploy: true}}": true,

@@ -76,6 +76,7 @@ type Container struct {
 	relay        *outbound.Relay // nil without an outbound network
 	trap         *outbound.Trap  // takes its place with [Config.Trapped]
 	early        atomic.Bool     // from [Container.RunEarly] until [Container.GoOn]
+	dozes        atomic.Bool     // from [Container.Doze] until [Container.Rouse]
 	network      *os.File        // its namespace
 	handshakes   handshakes
 	owner        *os.File // the user namespace that owns it; nil with neither sidecars nor a tenant

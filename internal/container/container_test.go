@@ -23,7 +23,6 @@ import (
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -374,36 +373,6 @@ func BenchmarkFreezeAndThaw(b *testing.B) {
 	for b.Loop() {
 		check(b, errors.Join(c.Freeze(), c.Thaw()))
 	}
-}
-
-func TestADozeOutlastsACutsFreezeAndTheReverse(t *testing.T) {
-	c, count := startCounter(t)
-	isFrozen := func() bool {
-		state, _ := os.ReadFile(filepath.Join(c.cgroup.Dir(""), "cgroup.freeze"))
-		return string(state) == "1\n"
-	}
-	heldBytes, err := c.Doze()
-	if !cgroup.HaveIDs() {
-		if err == nil {
-			t.Fatal("it dozes where it would outlive its node")
-		}
-		before := count()
-		eventually(t, "the app goes on", func() bool { return count() > before })
-		return
-	}
-	check(t, errors.Join(err, c.Freeze(), c.Thaw()))
-	if !isFrozen() || c.runtime.limits && heldBytes == 0 {
-		t.Fatalf("after a cut it holds %d bytes, and is frozen: %v", heldBytes, isFrozen())
-	}
-	check(t, errors.Join(c.Freeze(), c.Rouse()))
-	before := count()
-	if !isFrozen() {
-		t.Fatal("it was roused in the middle of a cut")
-	}
-	check(t, c.Thaw())
-	eventually(t, "the app goes on", func() bool { return count() > before })
-	_, err = c.Doze()
-	check(t, errors.Join(err, c.Kill(), c.Rouse()))
 }
 
 func TestAStartGivesWayOnlyUntilItEnds(t *testing.T) {

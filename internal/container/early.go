@@ -40,11 +40,15 @@ func (c *Container) Park() error { return c.cgroup.BeginFreeze() }
 
 // GoOn undoes Park, and opens the outbound network. RunEarly must have returned.
 func (c *Container) GoOn() error {
+	c.endEarlyRun()
+	return errors.Join(c.cgroup.Thaw(), c.Err())
+}
+
+func (c *Container) endEarlyRun() {
 	c.early.Store(false)
 	if c.relay != nil {
 		c.relay.Release()
 	}
-	return errors.Join(c.cgroup.Thaw(), c.Err())
 }
 
 // YieldMemory kills the app as soon as memory is short, unless ctx or the app ends first. Otherwise the kernel would

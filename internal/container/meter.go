@@ -32,6 +32,9 @@ func (c *Container) takeCPU() time.Duration {
 
 // closing must be called before a container's control group is removed.
 func (m *meter) closing(c *Container) {
+	if c.dozes.Load() {
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.unsampled == nil {
@@ -40,12 +43,15 @@ func (m *meter) closing(c *Container) {
 	m.unsampled[Sample{Name: c.config.Name, Tenant: c.config.Tenant}] += c.takeCPU()
 }
 
-// Sample describes every app that is running, or has closed since the last call.
+// Sample describes every app that is running, or has closed since the last call, unless it dozes.
 func (rt *Runtime) Sample() (samples []Sample) {
 	rt.mu.Lock()
 	running := slices.Collect(maps.Keys(rt.containers))
 	rt.mu.Unlock()
 	for _, c := range running {
+		if c.dozes.Load() {
+			continue
+		}
 		rt.meter.mu.Lock()
 		used := c.takeCPU()
 		rt.meter.mu.Unlock()

@@ -194,8 +194,5 @@ func (c *Container) keepThawed() (release func()) {
 		c.freezer.mu.Unlock()
 		time.Sleep(sidecarPoll)
 	}
-	if c.freezer.isDozing {
-		_ = c.rouse() // The start then times out, and says so.
-	}
 	return c.freezer.mu.Unlock
 }

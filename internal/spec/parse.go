@@ -126,7 +126,6 @@ func (s *Spec) read(root value, isNew bool) {
 		"sites":       set(&s.Sites, parseSite),
 		"placement":   scalar(&s.Placement, parsePlacement),
 		"sleep":       scalar(&s.Sleep, parseSleep),
-		"doze":        duration(&s.Sleep),
 		"resources":   s.Resources.read,
 		"limits":      s.Limits.read,
 		"idempotency": s.Idempotency.read,
@@ -184,7 +183,6 @@ func (s *Spec) read(root value, isNew bool) {
 	if instances, ok := given["instances"]; ok {
 		s.readInstances(instances, given)
 	}
-	s.readDoze(given)
 	if isNew {
 		s.checkIntents(valid)
 	}
@@ -197,17 +195,6 @@ func (s *Spec) read(root value, isNew bool) {
 	}
 	if len(s.Sites) > 0 && len(s.Sites) < s.Voters() {
 		given["sites"].failf("f: %d needs %d sites; list more, or lower f", s.F, s.Voters())
-	}
-}
-
-// readDoze leaves instances out, since there are many, and most are used only briefly.
-func (s *Spec) readDoze(given map[string]value) {
-	doze, dozes := given["doze"]
-	s.Dozes = dozes
-	if _, sleeps := given["sleep"]; dozes && sleeps {
-		doze.failf("`doze` freezes an idle app, and `sleep` stops it; give only one")
-	} else if dozes && s.HasInstances() {
-		doze.failf("instances do not doze; use `sleep`")
 	}
 }
 

@@ -133,13 +133,10 @@ type Spec struct {
 	// files and no job. Zero means for ever.
 	// That, `sleep: never`, is off by default, since an idle service would keep its container and its open volume. Turn it on for an
 	// app with timers of its own, which cannot be told from an idle one. That gain was not measured. See journal/fleet.md.
-	Sleep time.Duration `json:"sleep_ns"`
-	// Dozes says that the app is then frozen, and stopped only later, so that it wakes in milliseconds. It is not the
-	// default, since it puts off what an app saves as it stops or by a timer. See journal/dozing.md.
-	Dozes       bool        `json:"dozes,omitempty"`
-	Resources   Resources   `json:"resources"`
-	Limits      Limits      `json:"limits"`
-	Idempotency Idempotency `json:"idempotency"`
+	Sleep       time.Duration `json:"sleep_ns"`
+	Resources   Resources     `json:"resources"`
+	Limits      Limits        `json:"limits"`
+	Idempotency Idempotency   `json:"idempotency"`
 }
 
 // Read is a pattern of requests that change nothing, and their level.

@@ -24,8 +24,6 @@ var (
 	Departures = Feature{since: 5}
 	// DeployJobs is a sidecar's `at_deploy`, and the volume's record of such jobs.
 	DeployJobs = Feature{since: 5}
-	// Dozing is the spec's `doze`.
-	Dozing = Feature{since: 5}
 	// EarlierStamps lets a queued write carry some of the milestones before its stamp.
 	EarlierStamps = Feature{since: 5}
 	// HopNumbers lets a primary add a parameter to a redirect that leads back, which any must hide from its app.

@@ -10,43 +10,39 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-func TestAnIdleAppDozesAndGoesOnWithItsProcesses(t *testing.T) {
+func TestAnIdleAppDozesAndItsNextRequestNeedsNoStart(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris", "dublin"))
-	service := c.Deploy(rig.Quaystall().With(rig.Spec{"doze": "1s", "readers": "none"}), "--primary", "london")
-	awaitDoze := func() (pids []int) {
+	service := c.Deploy(rig.Quaystall().With(rig.Spec{"sleep": "10s", "readers": "none"}), "--primary", "london")
+	processes := func() (pids []int) {
+		for _, node := range c.Nodes() {
+			pids = append(pids, node.ContainerPids...)
+		}
+		return pids
+	}
+	awaitDoze := func() []int {
 		c.Eventually("the app to doze", func() error {
 			if !service.AwaitRedundant().Dozing {
 				return errors.New("it does not")
 			}
 			return nil
 		})
-		for _, node := range c.Nodes() {
-			pids = append(pids, node.ContainerPids...)
-		}
-		return pids
+		return processes()
 	}
-	first := awaitDoze()
-	for name, use := range map[string]func(){
-		"a write":   func() { service.Expect("201", "paris-1", "POST /stalls/1/bookings", aBooking) },
-		"a read":    func() { service.Expect("200", "dublin-1", "GET /stalls/1", "") },
-		"a command": func() { c.Run("exec", service.Name, "--", "/quaystall", "seed", "--data", "/tmp/x", "--size", "1MiB") },
-		"a check":   func() { service.Verify() },
-	} {
-		use()
-		if pids := awaitDoze(); len(first) == 0 || !slices.Equal(pids, first) {
-			t.Errorf("the app had the processes %v, and after %s it has %v", first, name, pids)
-		}
+	dozing := awaitDoze()
+	service.Verify()
+	service.Expect("201", "paris-1", "POST /stalls/1/bookings", aBooking)
+	if serving := processes(); len(dozing) == 0 || !slices.Equal(serving, dozing) {
+		t.Errorf("the app dozed with the processes %v, and serves with %v", dozing, serving)
 	}
 
-	c.Run("move", service.Name, "--primary", "dublin")
-	service.Expect("201", "dublin-1", "POST /stalls/1/bookings", aBooking)
 	awaitDoze()
-	c.Must(c.Stop(t.Context(), "dublin"))
+	c.Must(c.Stop(t.Context(), "london"))
 	if stall := service.Expect("200", "paris-1", "GET /stalls/1", ""); !strings.Contains(stall.Body, "Ada") {
-		t.Errorf("the bookings are not in %s", stall.Body)
+		t.Errorf("the booking is not in %s", stall.Body)
 	}
-	c.Must(c.Start(t.Context(), "dublin"))
-	awaitDoze()
+	c.Must(c.Start(t.Context(), "london"))
+	service.AwaitRedundant()
+	service.Verify()
 	c.Run("delete", service.Name, "--yes")
 }

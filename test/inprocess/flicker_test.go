@@ -38,8 +38,7 @@ var flickers = faultsByName{
 // What was sent before such a cut arrives after it, on the same connection, perhaps when another member leads.
 func TestBriefCutsKeepEveryPromise(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		declared := dozingSpec("")
-		declared.Dozes = seed%2 == 0
+		declared := specWith([]string{sleepToDoze, "3s"}[seed%2], "")
 		t.Log(runStormOf(t, seed, declared, flickers))
 	})
 }

@@ -147,6 +147,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 	if launcher.Primary && launcher.Spec.Env[callEnv] != "" {
 		started.findGate = launcher.FindGate
 	}
+	started.dozes.Store(launcher.Dozes)
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -243,8 +244,7 @@ type process struct {
 	consumes  bool
 	lostSaves *atomic.Int32
 
-	// roused is set while it dozes, and closed at the end of that.
-	roused atomic.Pointer[chan struct{}]
+	dozes, hasCalledOut atomic.Bool
 
 	broken  bool
 	steady  bool
@@ -370,7 +370,9 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 
 // Open takes a while before and after its effect, now and then for long enough to be running during a cut.
 func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	if !p.awaitThaw() {
+	if p.dozes.Load() {
+		panic("an app that dozes was sent a request")
+	} else if p.alive.Err() != nil {
 		return nil, app.ErrNotSent
 	}
 	if query, polls := strings.CutPrefix(req.URI, pollPath+"?"); polls {
@@ -471,6 +473,7 @@ func (p *process) callOut() {
 	if p.findGate == nil {
 		return
 	}
+	p.hasCalledOut.Store(true)
 	if gate, err := p.findGate(p.alive); err == nil {
 		_ = gate.AwaitOutbound(p.alive) // A fault kills the app.
 	}
@@ -483,8 +486,8 @@ func (p *process) interrupt() {
 }
 
 func (p *process) Stop(ctx context.Context, grace time.Duration) error {
-	if p.roused.Load() != nil {
-		panic("an app that is frozen was asked to stop")
+	if p.dozes.Load() {
+		panic("an app that dozes was asked to stop")
 	}
 	if p.consumes && !p.loading.Load() {
 		p.markSave('s')
@@ -549,29 +552,19 @@ func (*process) CheckHTTP2(context.Context, int) error { return app.ErrNoHTTP2 }
 // greetingEnv holds a line that the app prints as it starts.
 const greetingEnv = "GREETING"
 
-// Doze implements [leader.DozingApp].
-func (p *process) Doze() (heldBytes int64, _ error) {
-	if !p.roused.CompareAndSwap(nil, new(make(chan struct{}))) {
-		panic("an app was frozen twice")
-	}
-	return dozerBytes, nil
-}
-
 // dozerBytes is the memory that an app holds.
 const dozerBytes = 100 << 20
 
-// Rouse implements [leader.DozingApp].
-func (p *process) Rouse() error {
-	if roused := p.roused.Swap(nil); roused != nil {
-		close(*roused)
-	}
-	return nil
-}
+// Footprint implements [leader.DozingApp].
+func (*process) Footprint() container.Footprint { return container.Footprint{HeldBytes: dozerBytes} }
 
-// awaitThaw reports whether the app lives.
-func (p *process) awaitThaw() bool {
-	if roused := p.roused.Load(); roused != nil {
-		notify.Await(p.alive, *roused)
+// Rouse implements [leader.DozingApp].
+func (p *process) Rouse() { p.dozes.Store(false) }
+
+// Restless implements [leader.DozingApp].
+func (p *process) Restless() error {
+	if p.hasCalledOut.Load() {
+		return errors.New("it has called out")
 	}
-	return p.alive.Err() == nil
+	return p.Err()
 }

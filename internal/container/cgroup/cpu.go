@@ -15,3 +15,6 @@ func (g Group) CPUTime() time.Duration {
 	microseconds, _ := fscommon.GetValueByKey(g[unified], "cpu.stat", "usage_usec")
 	return time.Duration(microseconds) * time.Microsecond
 }
+
+// Tasks counts the group's threads, if the kernel can limit them.
+func (g Group) Tasks() int64 { return number(g.Dir("pids"), "pids.current") }

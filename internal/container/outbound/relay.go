@@ -244,14 +244,6 @@ func (r *Relay) carry(accepted *net.TCPConn, app *call) {
 	}
 }
 
-// HasCalls reports whether the app has a TCP connection open through the relay.
-func (r *Relay) HasCalls() bool {
-	for range r.open.Range {
-		return true
-	}
-	return false
-}
-
 // CarriedBytes returns how much has passed through the relay's connections, in both directions.
 func (r *Relay) CarriedBytes() int64 { return r.carriedBytes.Load() }
 

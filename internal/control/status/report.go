@@ -29,7 +29,7 @@ type MemberStats struct {
 	Version id.Version `json:"version"`
 	// Asleep is set while the member's app is stopped for want of use.
 	Asleep bool `json:"asleep"`
-	// Dozing says that it is only frozen.
+	// Dozing says that its app has been started again, and is ready for the next request.
 	Dozing bool `json:"dozing,omitempty"`
 
 	StateBytes int64 `json:"state_bytes"`

@@ -75,7 +75,7 @@ type Service struct {
 	ImageDamaged bool `json:"image_damaged,omitempty"`
 	// Asleep is set while the service is idle, and its app is stopped until the next request.
 	Asleep bool `json:"asleep"`
-	// Dozing says that it is only frozen.
+	// Dozing says that its app has been started again, and is ready for the next request.
 	Dozing bool `json:"dozing,omitempty"`
 	// Stopped is set from `driftwell stop` until the service is started again.
 	Stopped bool `json:"stopped,omitempty"`

@@ -57,6 +57,8 @@ type Launcher struct {
 	Primary bool
 	// Idle asks whoever starts it for the containers alone, in which only commands are to run.
 	Idle bool
+	// Dozes asks for [Launcher.StartDozing].
+	Dozes bool
 	// GivesWay is [container.Config.GivesWay].
 	GivesWay bool
 	// HoldSyncs makes its syncs wait for the holder that [container.Container.HoldSyncs] names.
@@ -119,6 +121,18 @@ func (l Launcher) Start(stateDir string) (*App, error) { return l.launch(l.Runti
 
 // Create is like Start, but the app's command is not executed until [container.Container.Run] is called.
 func (l Launcher) Create(stateDir string) (*App, error) { return l.launch(l.Runtime.Create, stateDir) }
+
+// StartDozing is like Start, but with [container.Container.Doze].
+func (l Launcher) StartDozing(stateDir string) (*App, error) {
+	a, err := l.Create(stateDir)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.Doze(); err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return a, nil
+}
 
 func (l Launcher) launch(makeContainer func(container.Config) (*container.Container, error), stateDir string) (*App, error) {
 	config, outputs, err := l.containers(stateDir)

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -65,11 +66,12 @@ func (l *Leader) report(kind, message string) {
 }
 
 // judgedLaunch returns how a primary starts its app, which counts as healthy only once judge has passed its start.
+// Its first run is d, unless that is nil.
 func (l *Leader) judgedLaunch(
-	code release.Release, launcher app.Launcher, head store.Head, judge func(capture.Stats) error,
+	code release.Release, launcher app.Launcher, head store.Head, judge func(capture.Stats) error, d *dozer,
 ) func() (primary.App, error) {
 	mount := head.Mount
-	launcher.EarlyExits = new(app.EarlyExits)
+	launcher.EarlyExits = cmp.Or(launcher.EarlyExits, new(app.EarlyExits))
 	onOwnData := l.hasData() && !l.cfg.Sandbox.Creating()
 	// The mount's figures show a start only until requests have added to them.
 	noteStart := sync.OnceFunc(func() { l.noteStart(code, mount.Stats(), onOwnData) })
@@ -77,6 +79,10 @@ func (l *Leader) judgedLaunch(
 		noteStart = func() {}
 	}
 	return func() (primary.App, error) {
+		if roused := d; roused != nil {
+			d = nil
+			return l.goOnWith(roused, noteStart), nil
+		}
 		defer l.cfg.TakeServiceTurn(l.ctx)()
 		leave := sync.OnceFunc(l.cfg.TakeTurn(l.ctx))
 		defer leave()
@@ -87,8 +93,6 @@ func (l *Leader) judgedLaunch(
 			return nil, err
 		}
 		launcher.Untried, launcher.GivesWay = false, false
-		l.lastApp.Store(&started)
-		l.endDoze() // If the last run has died as it dozed, this one is not frozen.
 		executed, headStart := time.Now(), time.Duration(0)
 		if running, ok := started.(*app.App); ok {
 			headStart = running.HeadStart
@@ -110,6 +114,19 @@ func (l *Leader) judgedLaunch(
 			return err
 		}}, nil
 	}
+}
+
+// goOnWith makes an app that has dozed a primary's run.
+func (l *Leader) goOnWith(d *dozer, noteStart func()) primary.App {
+	d.Rouse()
+	if running, ok := d.DozingApp.(*app.App); ok {
+		l.cpu.Store(&cpuMeter{app: running, at: time.Now(), used: running.Usage().CPU})
+	}
+	return &judged{App: d, verdict: func() error {
+		l.cfg.Sandbox.Record("app-ready", "the app was started beforehand, and is ready")
+		noteStart()
+		return nil
+	}}
 }
 
 // judged is an app whose first start counts only if verdict returns nil.

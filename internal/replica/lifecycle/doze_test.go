@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-// dozeModel carries out a Leader's actions in any order, on an app that can be frozen.
+// dozeModel carries out a Leader's actions in any order.
 type dozeModel struct {
 	t   *testing.T
 	rng *rand.Rand
@@ -18,24 +19,38 @@ type dozeModel struct {
 
 	outstanding []Kind
 	commands    []*Command
-	// hasApp and isFrozen are the truth about the app.
-	hasApp, isFrozen, isAwake bool
-	seen                      map[Kind]int
+	// These are the truth. isClean says that the last primary fell asleep, and so left nothing to commit.
+	hasPrimary, hasDozer, isAwake, isClean bool
+	seen                                   map[Kind]int
+}
+
+func usesTheCopy(kind Kind) bool {
+	return slices.Contains([]Kind{StartPrimary, StopPrimary, Doze, EndDoze, ProposeBarrier}, kind)
 }
 
 func (m *dozeModel) step(event func()) {
 	event()
 	for a, ok := m.l.Next(m.now); ok; a, ok = m.l.Next(m.now) {
+		switch {
+		case usesTheCopy(a.Kind) && slices.ContainsFunc(m.outstanding, usesTheCopy):
+			m.t.Fatalf("%q overlaps another action on the copy: %+v", a.Kind, m)
+		case a.Kind == Doze && (m.hasPrimary || m.hasDozer || m.isAwake || !m.isClean):
+			m.t.Fatalf("a doze that does not follow a sleep: %+v", m)
+		case a.Kind == EndDoze && !m.hasDozer, a.Kind == ProposeBarrier && m.hasDozer:
+			m.t.Fatalf("%q is out of place: %+v", a.Kind, m)
+		case a.Kind == StartPrimary && m.hasDozer:
+			m.seen["rouse"]++
+		case a.Kind == StopPrimary:
+			m.isClean = a.Clean
+		}
 		m.seen[a.Kind]++
 		m.outstanding = append(m.outstanding, a.Kind)
-		if mustRun := a.Kind == Sleep || a.Kind == Doze; mustRun && (m.isFrozen || m.isAwake || !m.hasApp) {
-			m.t.Fatalf("%q for an app that is frozen, in use or gone: %+v", a.Kind, m)
-		}
 	}
-	if slices.ContainsFunc(m.commands, m.l.Running) && m.isFrozen && m.l.primary == serving {
-		m.t.Fatalf("a command has its turn while the app is frozen: %+v", m)
+	mayHaveApp := m.hasDozer || slices.Contains(m.outstanding, Doze)
+	if idle := m.l; mayHaveApp && (m.l.Stopped() || idle.StopIfIdle()) {
+		m.t.Fatalf("the copy is given up beneath an app that dozes: %+v", m)
 	}
-	if m.l.Deadline() <= m.now && len(m.outstanding) == 0 {
+	if m.l.Deadline() <= m.now && len(m.outstanding) == 0 && m.hasDozer {
 		m.t.Fatalf("it spins: %+v", m)
 	}
 }
@@ -51,14 +66,14 @@ func (m *dozeModel) finish(mayFail bool) {
 	if mayFail && m.rng.IntN(8) == 0 || kind == StepDown || kind == Sleep && !m.l.Drained() {
 		err = errBroken
 	}
-	switch {
-	case kind == StopPrimary:
-		m.hasApp, m.isFrozen = false, false
-	case err != nil:
-	case kind == StartPrimary:
-		m.hasApp = true
-	case kind == Doze, kind == Thaw:
-		m.isFrozen = kind == Doze && m.hasApp
+	switch kind {
+	case StartPrimary:
+		m.hasPrimary, m.hasDozer, m.isClean = err == nil, false, false
+	case StopPrimary:
+		m.hasPrimary = false
+	case Doze, EndDoze:
+		m.hasDozer = kind == Doze && err == nil
+	default:
 	}
 	m.step(func() { m.l.Done(m.now, kind, err) })
 	if kind == ProposeBarrier && err == nil {
@@ -92,7 +107,7 @@ func (m *dozeModel) setAwake(awake bool) {
 	m.step(func() { m.isAwake = awake; m.l.SetAwake(awake) })
 }
 
-func TestAnAppIsFrozenOnlyWhileNothingNeedsItAndNotForEver(t *testing.T) {
+func TestAnAppDozesOnlyAfterASleepAndNotForEver(t *testing.T) {
 	rng, seen := testkit.NewRand(t), map[Kind]int{}
 	for range 2000 {
 		m := &dozeModel{t: t, rng: rng, seen: seen}
@@ -107,7 +122,7 @@ func TestAnAppIsFrozenOnlyWhileNothingNeedsItAndNotForEver(t *testing.T) {
 			case 5, 6:
 				m.finishCommand()
 			case 7:
-				m.step([]func(){m.l.PrimaryFailed, m.l.EndDoze}[rng.IntN(2)])
+				m.step([]func(){m.l.PrimaryFailed, m.l.StopDozing}[rng.IntN(2)])
 			case 8:
 				m.step(func() { m.now += []time.Duration{time.Second, longestDoze / 2}[rng.IntN(2)] })
 			default:
@@ -115,37 +130,52 @@ func TestAnAppIsFrozenOnlyWhileNothingNeedsItAndNotForEver(t *testing.T) {
 			}
 		}
 		m.setAwake(rng.IntN(2) == 0)
-		if m.isAwake {
+		switch stops := rng.IntN(3) == 0; {
+		case stops:
+			m.step(m.l.Stop)
+			m.settle(0)
+			m.isAwake = !m.l.Stopped()
+		case m.isAwake:
 			m.settle(time.Second)
-		} else {
+		default:
 			m.settle(longestDoze + time.Minute)
 		}
-		if m.hasApp != m.isAwake || m.isFrozen {
+		if m.hasPrimary != m.isAwake || m.hasDozer {
 			t.Fatalf("in the end: %+v", m)
 		}
 	}
-	if seen[Doze] < 100 || seen[Thaw] < 100 || seen[Sleep] < 100 {
+	if seen[Doze] < 100 || seen[EndDoze] < 100 || seen["rouse"] < 100 {
 		t.Errorf("the model met only %v", seen)
 	}
 }
 
-func TestThoseThatHaveDozedLongestMakeRoom(t *testing.T) {
-	for _, c := range []struct {
-		room Room
-		want []time.Duration
+func TestTheDozersThatAreWorthLeastMakeRoom(t *testing.T) {
+	usual := Dozer{Start: time.Second, Idle: time.Hour, Wakes: 2, Bytes: 40, CPUs: 0.001}
+	one := Room{MemoryBytes: 400, FreeBytes: 300, CPUs: 0.1, Apps: 1}
+	roomy := Room{MemoryBytes: 400, FreeBytes: 300, CPUs: 0.1, Apps: 9}
+	for name, c := range map[string]struct {
+		room   Room
+		worsen func(*Dozer)
 	}{
-		{Room{MemoryBytes: 400, FreeBytes: 300, Apps: 9}, nil},
-		{Room{Apps: 2}, []time.Duration{1}},
-		{Room{MemoryBytes: 320, FreeBytes: 300, Apps: 9}, []time.Duration{1}},
-		{Room{MemoryBytes: 400, FreeBytes: 60, Apps: 9}, []time.Duration{2}}, // The oldest is small, and still fits.
-		{Room{MemoryBytes: 400, FreeBytes: 10, Apps: 9}, []time.Duration{3, 2, 1}},
+		"quick to start":     {one, func(d *Dozer) { d.Start /= 10 }},
+		"long idle":          {one, func(d *Dozer) { d.Idle *= 5 }},
+		"never woken":        {one, func(d *Dozer) { d.Wakes = 0 }},
+		"large":              {roomy, func(d *Dozer) { d.Bytes = 70 }},
+		"beyond what's free": {Room{MemoryBytes: 400, FreeBytes: 60, CPUs: 0.1, Apps: 9}, func(d *Dozer) { d.Bytes++ }},
+		"restless":           {roomy, func(d *Dozer) { d.CPUs = 0.1 }},
 	} {
-		var got []time.Duration
-		for _, d := range c.room.Excess([]Dozer{{Since: 2, Bytes: 50}, {Since: 1, Bytes: 20}, {Since: 3, Bytes: 30}}) {
-			got = append(got, d.Since)
+		worse := usual
+		c.worsen(&worse)
+		for _, both := range [][]Dozer{{usual, worse}, {worse, usual}} {
+			if excess := c.room.Excess(both); len(excess) != 1 || !reflect.DeepEqual(excess[0], worse) {
+				t.Errorf("beside one that is %s, these are stopped: %+v", name, excess)
+			}
 		}
-		if !slices.Equal(got, c.want) {
-			t.Errorf("in %+v those of %v sleep, want %v", c.room, got, c.want)
+		if name != "beyond what's free" && !c.room.Admits([]Dozer{worse}, usual) || c.room.Admits([]Dozer{usual}, worse) {
+			t.Errorf("one that is %s is preferred as a newcomer", name)
 		}
+	}
+	if len(roomy.Excess([]Dozer{usual, usual})) > 0 || (Room{CPUs: 1}).Admits(nil, usual) {
+		t.Error("the room is misjudged")
 	}
 }

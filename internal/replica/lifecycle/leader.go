@@ -25,7 +25,7 @@ var ErrRejected = errors.New("the release failed its trial start")
 // These are a Leader's actions on its primary. One is outstanding at a time.
 const (
 	// StartPrimary runs the current release, or with Trial the one that is being
-	// deployed. If it fails, it must leave the copy as StopPrimary would.
+	// deployed. It takes over any app that dozes. If it fails, it must leave the copy as StopPrimary would.
 	StartPrimary Kind = "start primary"
 	// StopPrimary kills the app, and takes the copy back to its committed version (I4).
 	// Its outcome is why the primary ended. Clean says that it is stopped in order to sleep.
@@ -104,26 +104,26 @@ func (l *Leader) nextCommand(now time.Duration) Action {
 	i := slices.IndexFunc(l.queue, func(c *Command) bool { return c.kind != Deploy || l.primary == serving })
 	switch {
 	case l.current != nil || l.stopped:
-	case l.isFrozen && l.mustThaw(now):
-		l.current = &Command{Thaw}
-		return Action{Kind: Thaw}
 	case i >= 0:
 		l.current = l.queue[i]
 		l.queue = slices.Delete(l.queue, i, i+1)
 	case l.failures > maxPrimaryFailures && now >= l.retryAt && !l.finished:
 		l.current, l.failures = &Command{StepDown}, 0
 		return Action{Kind: StepDown, Err: l.failure}
-	case l.primary == serving && !l.awake && !l.isFrozen && now >= l.sleepAt:
-		l.current = &Command{l.rest(now)}
-		return Action{Kind: l.current.kind}
+	case l.primary == serving && !l.awake && now >= l.sleepAt:
+		l.current = &Command{Sleep}
+		return Action{Kind: Sleep}
 	}
 	return Action{}
 }
 
 func (l *Leader) nextForPrimary(now time.Duration) Action {
+	if a, blocksPrimary := l.nextForDoze(now); blocksPrimary {
+		return a
+	}
 	switch {
 	case l.primary == ending || l.primary == serving && l.stopped:
-		l.primary, l.doze = stopping, doze{}
+		l.primary = stopping
 		return Action{Kind: StopPrimary, Clean: l.endedBy == Sleep}
 	case !l.mayProceed() || now < l.retryAt:
 	case l.needBarrier:
@@ -132,7 +132,7 @@ func (l *Leader) nextForPrimary(now time.Duration) Action {
 		return Action{Kind: ProposeBarrier, Err: failure}
 	case l.awake || l.trial:
 		trial := l.trial
-		l.primary, l.startedAt, l.trial = starting, now, false
+		l.primary, l.startedAt, l.trial, l.doze = starting, now, false, doze{}
 		return Action{Kind: StartPrimary, Trial: trial}
 	}
 	return Action{}
@@ -150,7 +150,7 @@ func (l *Leader) Done(now time.Duration, kind Kind, err error) {
 		l.primaryGone(now, err)
 	case kind == ProposeBarrier && err != nil:
 		l.primary, l.retryAt = noPrimary, now+primaryRestartDelay
-	case kind == Doze, kind == Thaw:
+	case kind == Doze, kind == EndDoze:
 		l.dozeDone(kind, err)
 	case kind == Sleep, kind == StepDown:
 		l.sleepAt = now + sleepRetryDelay
@@ -165,6 +165,9 @@ func (l *Leader) primaryGone(now time.Duration, why error) {
 	if l.endedBy == "" && !errors.Is(why, ErrRejected) {
 		l.failure, l.failures, l.retryAt = why, l.failures+1, now+primaryRestartDelay
 	}
+	if l.endedBy == Sleep && l.mayDoze {
+		l.doze = doze{dozeIsDue, now + longestDoze}
+	}
 	l.primary, l.needBarrier, l.trial, l.endedBy = noPrimary, l.endedBy != Sleep, l.endedBy == Deploy, ""
 }
 
@@ -173,7 +176,7 @@ func (l *Leader) Deadline() time.Duration {
 	switch {
 	case l.mayProceed() && l.needBarrier:
 		return l.retryAt
-	case l.isFrozen && l.current == nil:
+	case l.phase == dozing:
 		return l.endsAt
 	case l.primary == serving && !l.awake && l.current == nil:
 		return l.sleepAt
@@ -185,7 +188,7 @@ func (l *Leader) Deadline() time.Duration {
 func (l *Leader) Starting() bool { return l.primary == starting }
 
 // SetAwake reports whether the member is awake.
-func (l *Leader) SetAwake(awake bool) { l.awake, l.hasDozed = awake, l.hasDozed && !awake }
+func (l *Leader) SetAwake(awake bool) { l.awake = awake }
 
 // PrimaryFailed reports that the running primary has ended by itself.
 func (l *Leader) PrimaryFailed() {
@@ -238,7 +241,7 @@ func (l *Leader) Stop() { l.stopped, l.finished = true, true }
 
 // StopIfIdle is Stop, but only if another Leader could begin in the same term without a barrier.
 func (l *Leader) StopIfIdle() bool {
-	idle := l.mayProceed() && !l.needBarrier && !l.awake && !l.trial && len(l.queue) == 0
+	idle := l.mayProceed() && !l.needBarrier && !l.awake && !l.trial && len(l.queue) == 0 && !l.Dozing()
 	if idle {
 		l.Stop()
 	}
@@ -246,4 +249,6 @@ func (l *Leader) StopIfIdle() bool {
 }
 
 // Stopped reports whether Stop was called, and the copy is back at its committed version.
-func (l *Leader) Stopped() bool { return l.stopped && (l.primary == noPrimary || l.primary == fencing) }
+func (l *Leader) Stopped() bool {
+	return l.stopped && !l.Dozing() && (l.primary == noPrimary || l.primary == fencing)
+}

@@ -45,7 +45,7 @@ func (n *Node) ShareHeap(members []*Member) {
 
 // measureHeap counts a member that is between runs as what it would take to open its copy again.
 func (m *Member) measureHeap() int64 {
-	if v := m.view.Load(); v.store != nil {
+	if v := m.view.Load(); v.countedStore() != nil {
 		stats := v.store.Stats()
 		m.heapBytes = stats.TreeBytes + stats.MemoryBytes
 	} else if v.run != nil && m.noHeap.Load() == nil {
@@ -62,7 +62,7 @@ func (n *Node) CountNames(members []*Member) {
 	held := make(map[*namememory.Share]int64, len(members))
 	for _, m := range members {
 		held[m.names] = 0
-		if s := m.view.Load().store; s != nil {
+		if s := m.view.Load().countedStore(); s != nil {
 			held[m.names] = s.Stats().NameBytes
 		}
 	}

@@ -115,8 +115,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		return
 	}
 	p := v.primary()
-	_, r.Dozing = v.dozer()
-	r.Asleep = r.Asleep && (p == nil || r.Dozing)
+	_, r.Dozing = v.dozing()
+	r.Asleep = r.Asleep && p == nil
 	if r.Asleep {
 		r.Serving, r.Problem = true, ""
 		return

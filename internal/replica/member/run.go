@@ -318,8 +318,8 @@ func (m *Member) Tick(freeBytes int64) {
 	}
 	unavailable := before.awake && before.run != nil && before.unavailable()
 	now, working := m.node.Clock(), false
-	_, dozing := before.dozer()
-	if p := before.primary(); p != nil && sleepAfter > 0 && !dozing {
+	dozing, _ := before.dozing()
+	if p := before.primary(); p != nil && sleepAfter > 0 {
 		var due bool
 		m.step(func() { due = m.life.SleepIsDue(now, sleepAfter) })
 		working = p.Working(due)

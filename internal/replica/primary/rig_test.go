@@ -87,7 +87,6 @@ type rig struct {
 	proven          func() error
 	callsOnTrial    bool
 	takesOverAtCall bool
-	dozes           atomic.Bool
 
 	holds           atomic.Int32 // on the mount
 	loans           atomic.Int32 // of room, for a start
@@ -178,7 +177,6 @@ func (r *rig) failOver() {
 		Last:    entry.Moment{Quiet: !r.unquiet, Locks: r.lastLocks},
 		Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		CallsOnTrial: r.callsOnTrial, TakesOverAtCall: r.takesOverAtCall,
-		IsDozing:     r.dozes.Load,
 		LeavesWrites: func() error { return systemfile.DeployJobs.Store(head, "left") },
 		Gate:         r.gate, HungStart: r.hungStart,
 		Launch: func() (App, error) {

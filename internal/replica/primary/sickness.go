@@ -46,14 +46,9 @@ func (u *use) note(status int) {
 	}
 }
 
-func (p *Primary) isDozing() bool { return p.cfg.IsDozing != nil && p.cfg.IsDozing() }
-
 // checkUp takes a 4xx for well. It comes from a rate limit, or a login that has since been set up, and after a restart
 // such an app might never count as healthy again.
 func (p *Primary) checkUp(current *run) finding {
-	if p.isDozing() {
-		return foundWell
-	}
 	if p.viewer.cfg.Live { // What `health` locks or changes must not pass for a job of the app's.
 		defer p.viewer.beginCommand()()
 	}
@@ -61,7 +56,7 @@ func (p *Primary) checkUp(current *run) finding {
 	load, hasSucceeded := p.admission.Load(), current.use.hasSucceeded.Swap(false)
 	hasRequests := load.Running+load.Waiting > 0
 	switch {
-	case result.Status != 0 && result.Status < http.StatusInternalServerError, p.isDozing():
+	case result.Status != 0 && result.Status < http.StatusInternalServerError:
 		return foundWell
 	case p.RunsJob(), hasRequests && hasSucceeded: // A command may have put the app into maintenance.
 		return foundBusy

@@ -203,13 +203,8 @@ func TestAnAppWhoseHealthKeepsFailingIsShownAndRestarted(t *testing.T) {
 		}
 		sick.unhealthy.Store(false)
 		<-time.After(time.Hour)
-		r.dozes.Store(true)
-		sick.slowHealth.Store(true)
-		<-time.After(time.Hour)
-		sick.slowHealth.Store(false)
-		r.dozes.Store(false)
 		if err := r.primary.Stats().AppError; err != nil || r.launches.Load() != launches {
-			r.t.Errorf("an app that has recovered or dozed was restarted, or has the problem %v", err)
+			r.t.Errorf("an app that has recovered was restarted, or has the problem %v", err)
 		}
 
 		sick.unhealthy.Store(true)

@@ -92,6 +92,9 @@ func (Linux) Start(launcher app.Launcher, state Mount) (primary.App, error) {
 	if launcher.Idle {
 		return launcher.Create(state.Dir())
 	}
+	if launcher.Dozes {
+		return launcher.StartDozing(state.Dir())
+	}
 	if promoted, ok := state.(*standby.Promoted); ok {
 		return promoted.Start(launcher)
 	}

@@ -83,7 +83,9 @@ func (s *Store) mountHead(want Mounting) (sandbox.Mount, *volume.View, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	options.Hot, options.MaxHotBytes = s.hotBlocks(want.Imported)
+	if !want.staysCold {
+		options.Hot, options.MaxHotBytes = s.hotBlocks(want.Imported)
+	}
 	mount, err := s.cfg.Sandbox.Mount(sandbox.Primary, head, options)
 	return mount, head, err
 }
@@ -103,6 +105,8 @@ type Mounting struct {
 	Imported bool
 	// Prepare, if set, changes the writable view before it is mounted.
 	Prepare func(head *volume.View) error
+	// staysCold leaves the kernel's cache to be filled by the app.
+	staysCold bool
 }
 
 // Head is what a new primary is given.
@@ -125,10 +129,35 @@ func (s *Store) Lead(want Mounting, start func(Head) (*primary.Primary, error)) 
 	if err != nil {
 		return nil, err
 	}
-	moment := s.follower.Moment()
-	s.primary, err = start(Head{View: view, Mount: mount, Quiet: moment.Quiet, Locks: moment.Locks})
+	p, err := s.leadOn(Head{View: view, Mount: mount}, start)
 	if err != nil {
 		return nil, errors.Join(err, mount.Close())
 	}
-	return s.primary, nil
+	return p, nil
+}
+
+// leadOn needs the lock.
+func (s *Store) leadOn(head Head, start func(Head) (*primary.Primary, error)) (_ *primary.Primary, err error) {
+	moment := s.follower.Moment()
+	head.Quiet, head.Locks = moment.Quiet, moment.Locks
+	s.primary, err = start(head)
+	return s.primary, err
+}
+
+// MountForDoze is the first half of [Store.Lead], for a leader that has applied all that it proposed.
+// The caller must close the mount, and call RollBack in any case.
+func (s *Store) MountForDoze(declared spec.Spec) (head Head, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Standby.StandDown() // Its container would not wait to call out.
+	s.follower.Lead()
+	head.Mount, head.View, err = s.mountHead(Mounting{Spec: declared, staysCold: true})
+	return head, err
+}
+
+// LeadFromDoze is the second half. It leaves the mount open even if it fails.
+func (s *Store) LeadFromDoze(head Head, start func(Head) (*primary.Primary, error)) (*primary.Primary, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leadOn(head, start)
 }
