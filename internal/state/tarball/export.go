@@ -22,6 +22,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/state/layers"
@@ -34,7 +35,8 @@ const (
 )
 
 var (
-	layerName = regexp.MustCompile(`^[\w-]{1,200}/[\w-]{1,200}$`)
+	// layerName is compiled when it is needed, since every container's start initializes this package.
+	layerName = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[\w-]{1,200}/[\w-]{1,200}$`) })
 
 	errNoLayers = errors.New("it is a container's layer, which a cluster can take only after `driftwell upgrade finish`")
 )
@@ -106,7 +108,7 @@ func UnpackLayers(r *bufio.Reader, dir string) error {
 			return nil
 		}
 		name := strings.TrimSuffix(string(line), "\n")
-		if err == nil && !layerName.MatchString(name) {
+		if err == nil && !layerName().MatchString(name) {
 			err = errEscapes
 		}
 		if err == nil {
@@ -160,7 +162,7 @@ func layerFiles(dir string) (map[string]string, error) {
 			switch {
 			case err != nil:
 				return err
-			case !isTar || !layerName.MatchString(layer) || !entry.Type().IsRegular():
+			case !isTar || !layerName().MatchString(layer) || !entry.Type().IsRegular():
 				return fmt.Errorf("%s is no layer, which is a file named CONTAINER/IMAGE.tar", name)
 			case files[layer] != "":
 				return fmt.Errorf("%s is also at %s", name, files[layer])
@@ -225,7 +227,7 @@ func (t *volumeTree) addLayer(ctx context.Context, name string, data io.Reader) 
 	switch {
 	case t.layersDir == "":
 		return errNoLayers
-	case !layerName.MatchString(name):
+	case !layerName().MatchString(name):
 		return errEscapes
 	}
 	dir := rootPlace.asDirectory(0)
