@@ -3,29 +3,42 @@
 ## The problem
 
 After five idle minutes an app was stopped, and the next request waited for all of its start: about 0.1 s for Quaystall, and many seconds for an ordinary framework.
-[A start cannot be made much cheaper](storms.md#what-a-wake-costs), and most of a slow one is the app's own. The floor is to wake a thread that has all its memory, which takes microseconds.
+[A start cannot be made much cheaper](storms.md#what-a-wake-costs), and most of a slow one is the app's own. The floor is one commit: the first response must wait for whatever the start wrote (I2).
 
-## The design
+## The first design: freeze the app
 
-An idle app is frozen in its control group. Its member is asleep as before: it monitors no peer, and the other members close their copies. Only the primary, its mount and its copy stay.
+The idle app was frozen in its control group, with its primary. A read then took 3.7 ms and a write 11.4 ms. The commit before "replica: doze by default, on a fresh start that commits nothing" has it. It could not be the default:
 
-**No promise rests on it.** To a cut, a lease or a failover, a frozen app is a slow one. A request does not even wait for the thaw: it is written to the app's socket while the leader thaws it.
-What could go wrong is that something waits on a frozen app for ever. So `lifecycle.Leader` has one rule: a thaw comes before any command, and at any use. A move, a deploy, a pause, a node's shutdown and the final sleep
-are all commands, so each gives the app its `stop_grace` as before. A scheduled job is a use.
+- **It put off what an app saves as it stops,** by twelve hours. [No way was found](bugs/a-dozing-app-had-not-saved.md) to tell from outside that nothing is unsaved.
+- **A thaw looks like a hang to the app's own supervisor.** We stopped Gunicorn 20 with two workers for twice its `--timeout`, let it go on, and sent one POST. In 19 of 20 trials it killed a worker, and in 6 that request failed.
+  Nobody had tried that while `doze` was an option, so the option was a trap too.
+
+## The design: start it again, and commit nothing
+
+The app is stopped as ever, and its save commits. Then it is started again on the volume's head, **but with no primary**. Nothing can cut what it writes, and its outbound network is held, as an early start's is.
+The next request starts a primary, which takes that run over as if it had launched it. To end a doze is to kill the app and roll the head back.
+
+So the log holds exactly what it held under plain sleep, until a request comes. The earlier review had rejected a stop and a new start because some apps delete their save as they load it. That deletion now never commits unless the run serves.
+No command waits for a doze, none needs a thaw, and no barrier follows one. The state machine lost its rule that a thaw precedes everything.
 
 | | |
 |---|---|
-| It ends after | 12 hours, which spans a night. |
-| A node keeps | The latest to doze, within a quarter of its memory, while another quarter is free, and at most 32 for each processor. It looks once a second. |
-| A tenant's app | Sleeps. Its memory is charged for, and counts towards a share past which the node stops one of the tenant's apps, perhaps one in use. |
-| An instance | Sleeps. There are thousands, and most are used once. |
-| An app with a connection open, in either direction | Sleeps. A stop closes the connection. A frozen app would keep a lock in somebody's database all night. |
-| A spec without `doze` | Sleeps, as it always did. Dozing was the default at first, and [that lost what sleep had saved](bugs/a-dozing-app-had-not-saved.md). |
+| It is not frozen | An idle process costs almost nothing, and its clocks do not jump. The node instead bounds all dozers' timers to 2% of its processors. |
+| A node keeps | Those that are worth most: the start's length, times the service's wakes, over its idle time, for the largest part that it takes of memory, CPU or places. They fit a quarter of the memory while another quarter is free, 48 for each processor, and an eighth of the descriptors. |
+| Their starts | Go one at a time, and faster only while processors are idle. One that would be stopped at once is not begun. |
+| It ends | After 12 hours, or if the app calls out, exits, or writes over 32 MiB. If that happens in its first minute, that release is not tried again at that node. |
+| A tenant's app | Is not charged for, lives on [the loan](early-start.md) that early starts have, and gives way at three quarters of a share of memory, or half of one of processes. |
+| An instance | Dozes once it has been woken, since most are used only once. |
+| `sleep` under 10 s | Has no doze. Such a spec wants to be rid of the app. |
 
-**What it costs.** What an app saves only as it stops is now saved hours later, and a crash in between loses it. No promise covered that, but sleep used to hide it. The app's timers also fire late, all at once.
+| Not chosen | Why |
+|---|---|
+| A real primary that is hidden until the wake | It would save opening the ledger. But the ledger would age by hours with no commit, under queued writes' stamps, and only a guard would keep its cuts out of the log. |
+| A standby's early start | It stops at the app's first look at its state, which is where a slow start spends its time. |
+| Paging out | A container has no swap, so the kernel can drop only its cached files, which it does by itself. Swap would put secrets on a disk. |
 
-**Not built: paging out.** A container has no swap, so the kernel can drop only its cached files. To allow swap while it dozes would put secrets on a disk, and turn the thaw into thousands of reads.
-Dozing for tenants needs their shares to leave dozing apps out, and a price.
+**What it costs.** A start that is never used, at most one for each sleep. The app has a fresh process, so its caches are as cold as after any wake. An app that calls out as it starts gains nothing.
+Nor does a service that has slept through a failover or its node's restart, until it has been used once.
 
 ## Figures
 
@@ -33,14 +46,13 @@ Dozing for tenants needs their shares to leave dozing apps out, and a price.
 
 | | Sleeps | Dozes |
 |---|---|---|
-| The first read: median; worst | 115; 176 ms | 3.7; 7 ms |
-| The first write | 108; 128 ms | 11.4; 15 ms |
-| The idle node, of a core | 5.1% | 8.5% |
-| The node's own memory for each, beside the app's | none measurable | 1.1 MB |
+| The first read: median; worst | 111; 159 ms | 8.3; 18 ms |
+| The first write | 111; 136 ms | 16.5; 31 ms |
+| The idle node, of a core | 5.0% | 8.2% |
 
-The target of 10 ms is met for a read. A write also waits for its cut and its commit, and was not split into those.
+The target of 10 ms is met for a read, which now needs a commit too.
 
 ## Tests
 
-`TestAnAppIsFrozenOnlyWhileNothingNeedsItAndNotForEver` ends the machine's actions in any order, with failures. In `test/inprocess` a frozen app answers nothing, and panics if it is asked to stop.
+`TestAnAppDozesOnlyAfterASleepAndNotForEver` ends the machine's actions in any order, with failures. In `test/inprocess` the app consumes its save as it starts, and `TestASaveOutlivesWhateverEndsADoze`.
 `TestAFaultKeepsEveryPromiseThoughTheAppDozes` meets every fault there, under the checker.

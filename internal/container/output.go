@@ -85,7 +85,9 @@ func (c *Container) copyOutput(sink io.Writer, output *os.File) {
 	for buffer := make([]byte, 4<<10); ; {
 		n, err := output.Read(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			told = c.tellOfLimits(c.config.notices(), told)
+			if !cmp.Or(c.app, c).dozes.Load() {
+				told = c.tellOfLimits(c.config.notices(), told)
+			}
 			_ = output.SetReadDeadline(time.Now().Add(limitsCheck))
 			continue
 		} else if err != nil {

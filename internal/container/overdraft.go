@@ -4,6 +4,7 @@ package container
 // it cannot limit their sockets at all. Nor can it limit the sum of their scratch disks, which are sparse. So the runtime watches these, and stops the containers that are at fault.
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 
 const (
 	watchInterval = 100 * time.Millisecond
+	// Only one look in dozerLooks takes in the apps that doze, which may be many, and do nothing.
+	dozerLooks = 10
 	// A tenant that is found with burstFactor times its share of sockets is too quick to be stopped in
 	// time. It loses all its containers, and for barredFor it can start none with which to do it again.
 	burstFactor = 2
@@ -34,6 +37,7 @@ type holdings map[*tenant]map[*Container]int64
 func (ts *tenants) watch() {
 	for pause := watchInterval; notify.Sleep(ts.ctx, pause) && ts.dropUnused(); {
 		began := time.Now()
+		ts.looks++
 		ts.checkMemory()
 		ts.checkLoans()
 		ts.checkThrashing()
@@ -161,11 +165,16 @@ func (ts *tenants) measure(held func(*Container) int64) holdings {
 	found := holdings{}
 	ts.mu.Lock()
 	for _, t := range ts.byName {
-		found[t] = map[*Container]int64{}
+		containers, passesOver := map[*Container]int64{}, false
 		for c, running := range t.containers {
-			if running {
-				found[t][c] = 0
+			if running && c.dozes.Load() && c.scratch == nil && ts.looks%dozerLooks != 0 {
+				passesOver = true
+			} else if running {
+				containers[c] = 0
 			}
+		}
+		if len(containers) > 0 || !passesOver {
+			found[t] = containers
 		}
 	}
 	ts.mu.Unlock()
@@ -185,8 +194,18 @@ func (ts *tenants) bar(t *tenant) {
 
 func (ts *tenants) stopOverdrawn(found holdings, share fair.Share, resource string) {
 	for c, overdraft := range fair.Overdrawn(found, share) {
-		ts.stop(c, overdraft.Explain(resource))
+		ts.stop(cmp.Or(dozerBeside(c, found), c), overdraft.Explain(resource))
 	}
+}
+
+// dozerBeside returns an app of c's tenant that dozes and holds some of the resource, and so should go first, or nil.
+func dozerBeside(c *Container, found holdings) *Container {
+	for other, held := range found[c.tenant] {
+		if other.dozes.Load() && held > 0 && !c.dozes.Load() {
+			return other
+		}
+	}
+	return nil
 }
 
 func (ts *tenants) stop(c *Container, reason string) {

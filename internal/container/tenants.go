@@ -38,6 +38,7 @@ type tenants struct {
 	cgroup  cgroup.Group
 	spare   func() int64 // see spareBytes
 	// These belong to the watcher.
+	looks            int
 	scratchRoom      int64
 	scratchStoppedAt time.Time
 	scratchKept      map[*tenant]scratchSize // the least that each has had since the disk last had room for it

@@ -13,4 +13,6 @@ That was worse than one server too, since a frozen app's timers stand still: Red
 | If its last stop changed no file | SQLite checkpoints as it stops, and one empty stop says nothing of the next. |
 | If every write changed a file | An access log changes with every request. |
 
-**Test.** `TestAnAppDozesOnlyIfItsSpecSaysSo`.
+**Later.** The first of those was built after all, with [a start that commits nothing](../dozing.md), and the key `doze` is gone.
+
+**Test.** `TestASaveOutlivesWhateverEndsADoze`.

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -45,4 +48,24 @@ func TestAnIdleAppDozesAndItsNextRequestNeedsNoStart(t *testing.T) {
 	service.AwaitRedundant()
 	service.Verify()
 	c.Run("delete", service.Name, "--yes")
+}
+
+func TestATenantsAppDozesWithItsSidecarAndKeepsEveryPromise(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	declared := splitApp().With(rig.Spec{"sleep": "10s", "readers": "live", "outbound": true})
+	s := c.Tenant("owner").Deploy(declared, "--primary", "london")
+	asleep := s.Await("sleep", func(seen status.Service) bool { return seen.Asleep })
+	dozing := s.Await("a doze", func(seen status.Service) bool { return seen.Dozing })
+	if dozing.Version != asleep.Version {
+		t.Errorf("it fell asleep at version %d, and dozes at %d", asleep.Version, dozing.Version)
+	}
+	clients := s.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight})
+	clients.Writes(30)
+	c.Run("move", s.Name, "--primary", "paris")
+	clients.Writes(30)
+	t.Log(clients.Check(check.Options{}).Summary)
+	if events := c.Events(s.Name); countEvents(events, "app-failed") > 0 || countEvents(events, "dozing") != 1 {
+		t.Errorf("the events are %v", events)
+	}
 }

@@ -123,6 +123,9 @@ func (l *Leader) doze(ctx context.Context) error {
 		defer leave()
 		d.startErr = d.DozingApp.WaitHealthy(context.Background())
 		endLoan()
+		if l.dozer.Load() == d {
+			_, _ = d.head.Mount.ChangesSoFar() // The first cut then has less to flush, and reports any failure.
+		}
 		close(d.started)
 		if d.startErr == nil && l.dozer.Load() == d {
 			l.cfg.Sandbox.Record("dozing", "started the app again, so that the next request need not wait for that")
@@ -202,7 +205,7 @@ func (l *Leader) WeighDozer() (_ lifecycle.Dozer, dozes bool) {
 		return lifecycle.Dozer{}, false
 	}
 	now, hasStarted := l.cfg.Clock(), notify.Closed(d.started)
-	if !hasStarted || now >= d.weighedAt+weighingInterval || l.cfg.Sandbox.Tenant != "" {
+	if !hasStarted || now >= d.weighedAt+weighingInterval {
 		before := d.footprint
 		d.footprint = d.Footprint()
 		if d.weighedAt != 0 { // What the start has used is no sign of what is to come.

@@ -1,8 +1,8 @@
 package lifecycle
 
 // A service that has fallen asleep may doze: its app is started again at once, but with no primary. So nothing that the
-// app writes is cut, and nothing that it sends leaves. The next primary takes it over, and is spared the start. To end a
-// doze is to kill the app and drop its writes, which leaves the service exactly as it fell asleep. So no promise rests
+// app writes is cut, and nothing that it sends leaves. The next primary takes it over, and is spared the start. To end
+// a doze is to kill the app and drop its writes, which leaves the service just as it fell asleep. So no promise rests
 // on this, no command waits for it, and no barrier follows it. See journal/dozing.md.
 
 import (

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/socket"
@@ -76,7 +77,7 @@ func (n *Node) roomForDozers() lifecycle.Room {
 	if n.MemoryBytes != nil {
 		room.MemoryBytes = n.MemoryBytes()
 	}
-	if n.Limits.Reached() != "" {
+	if n.Limits.Reached() != "" || n.FreeBytes() < diskspace.ImageReserveBytes {
 		room.Apps = 0
 	}
 	return room

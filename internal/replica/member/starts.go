@@ -83,9 +83,26 @@ func (m *Member) takeWakeTurn(ctx context.Context) (started func(), isCrowd bool
 
 // measureIdle is the machine's own [fair.IdleMeter]. Without the kernel's counters, all processors count as idle.
 func measureIdle() func() fair.Idleness {
-	before, all := threads.ReadProcessors(), float64(threads.Most())
+	before, all := readProcessors(), float64(threads.Most())
 	return func() fair.Idleness {
-		busy, _ := threads.ReadProcessors().SharesSince(before)
+		busy, _ := readProcessors().SharesSince(before)
 		return fair.Idleness{Idle: (1 - busy) * all, All: all}
 	}
+}
+
+// lastReading is shared by the pacers, each of which begins a measurement as it ends the last.
+var lastReading struct {
+	sync.Mutex
+	at    time.Time
+	value threads.Processors
+}
+
+func readProcessors() threads.Processors {
+	const kernelsTick = 10 * time.Millisecond
+	lastReading.Lock()
+	defer lastReading.Unlock()
+	if time.Since(lastReading.at) >= kernelsTick {
+		lastReading.value, lastReading.at = threads.ReadProcessors(), time.Now()
+	}
+	return lastReading.value
 }

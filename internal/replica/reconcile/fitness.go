@@ -27,6 +27,9 @@ func (r *Reconciler) keepAskingMembers() {
 	for {
 		select {
 		case <-time.After(fitnessPoll):
+			if dozes, _ := r.cfg.Leader.Dozing(); dozes && r.AtRest() { // It would otherwise have been suspended.
+				continue
+			}
 		case <-r.grown:
 		case <-r.ctx.Done():
 			return

@@ -136,7 +136,11 @@ func (s *Store) bloated() bool {
 
 // keepScrubbing pauses while the member sleeps. The host scrubs sleeping members, one at a time.
 func (s *Store) keepScrubbing() error {
-	for rest := ScrubStepInterval; s.cfg.AwaitAwake(s.ctx) && notify.Sleep(s.ctx, rest); {
+	rest := ScrubStepInterval
+	if s.cfg.IsResumed {
+		rest = ScrubRest
+	}
+	for s.cfg.AwaitAwake(s.ctx) && notify.Sleep(s.ctx, rest) {
 		began := time.Now()
 		s.Scrub(s.ctx)
 		rest = max(ScrubRest, time.Since(began))

@@ -61,7 +61,7 @@ func (s *Store) StandByFor(ctx context.Context, pending release.Release, need st
 func (s *Store) mountOptions(declared spec.Spec) capture.Options {
 	return app.ForLayers(declared, capture.Options{
 		Locks: declared.WatchesLocks(), Disposable: declared.Disposable, OverdraftBytes: capture.UsualOverdraftBytes,
-		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger,
+		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger, IsUncut: s.dozes.Load,
 	})
 }
 
@@ -138,6 +138,7 @@ func (s *Store) Lead(want Mounting, start func(Head) (*primary.Primary, error)) 
 
 // leadOn needs the lock.
 func (s *Store) leadOn(head Head, start func(Head) (*primary.Primary, error)) (_ *primary.Primary, err error) {
+	s.dozes.Store(false)
 	moment := s.follower.Moment()
 	head.Quiet, head.Locks = moment.Quiet, moment.Locks
 	s.primary, err = start(head)
@@ -151,6 +152,7 @@ func (s *Store) MountForDoze(declared spec.Spec) (head Head, err error) {
 	defer s.mu.Unlock()
 	s.Standby.StandDown() // Its container would not wait to call out.
 	s.follower.Lead()
+	s.dozes.Store(true)
 	head.Mount, head.View, err = s.mountHead(Mounting{Spec: declared, staysCold: true})
 	return head, err
 }

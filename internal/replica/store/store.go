@@ -62,6 +62,8 @@ type Config struct {
 	OnReleases func(*Releases)
 	// Crowded is [capture.Options.Crowded] for a primary.
 	Crowded func(stateBytes int64) bool
+	// IsResumed says that the copy was only suspended. A client may be waiting, and many others may be woken with it.
+	IsResumed bool
 	// Index is set for a volume that has just been copied.
 	Index *patch.CopyIndex
 	// StandbyMemory is the node's.
@@ -105,6 +107,8 @@ type Store struct {
 	version           atomic.Uint64
 	releases          atomic.Pointer[Releases]
 	retired, indexing atomic.Bool
+	// dozes is set while the head is mounted for an app that has no primary.
+	dozes atomic.Bool
 	// unsavedLogBytes counts the entries that have been applied since the last checkpoint began.
 	unsavedLogBytes atomic.Int64
 	// diskScrubbedAt is when the last scrub that went past the cache ended.
@@ -239,9 +243,16 @@ func (s *Store) RollBack() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.primary = nil
+	s.dozes.Store(false)
 	if err := s.follower.RollBack(s.cfg.Log, s.applied, s.cfg.HasCopy); err != nil {
 		s.cfg.Fail(fmt.Errorf("go back to the committed version: %w", err))
 	}
+}
+
+// AwaitCommit returns nil once the committed version has changed.
+func (s *Store) AwaitCommit(ctx context.Context) error {
+	before := s.Version()
+	return s.committed.Until(ctx, func() bool { return s.Version() != before })
 }
 
 // Version returns the committed version. No answer shows a later one.
