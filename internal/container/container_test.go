@@ -67,6 +67,7 @@ func probe(args ...string) Config {
 func newRuntime(t testing.TB, dir string) *Runtime {
 	rt, err := NewRuntime(dir, quiet)
 	check(t, err)
+	beginTracing()         // whose descriptors stay
 	rt.TrustTenants = true // so that tenants' shares are tested on a kernel without user namespaces too
 	t.Cleanup(func() {
 		check(t, rt.Close())

@@ -144,8 +144,6 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	}
 	noUsers := CheckUserNamespaces(dir)
 	rt.namespaced, rt.unconfined = noUsers == nil, whyUnconfined(CheckLimits(), noUsers)
-	// Now, since the kernel is slow to switch a tracepoint on. Package doctor says what is lost without each.
-	_, _, _ = CheckFaults(), CheckExits(), CheckHangUps()
 	return rt, nil
 }
 
@@ -202,6 +200,7 @@ func (rt *Runtime) Create(config Config) (*Container, error) {
 	if err := config.check(); err != nil {
 		return nil, fmt.Errorf("start container %s: %w", config.Name, err)
 	}
+	beginTracing()
 	imageIsCurrent, releaseImage, err := config.Image.Hold()
 	if err != nil {
 		return nil, fmt.Errorf("start container %s: %w", config.Name, err)
@@ -231,6 +230,10 @@ func (rt *Runtime) Create(config Config) (*Container, error) {
 	c.releaseImage = func() { unwatch(); releaseImage() }
 	return c, nil
 }
+
+// beginTracing must precede the first container. It is slow only once, and a node does that beside the rest of its
+// start. Package doctor says what is lost without each.
+func beginTracing() { _, _, _ = CheckFaults(), CheckExits(), CheckHangUps() }
 
 var errImageReplaced = errors.New("the app was stopped, because its image was damaged and has been repaired")
 

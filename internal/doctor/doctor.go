@@ -48,8 +48,7 @@ type check struct {
 
 // Examine runs every check.
 func Examine(ctx context.Context, c Config) []Finding {
-	return run(slices.Concat([]check{{"root", checkRoot}}, kernelChecks(c.inScratch(checkUserNamespaces)), []check{
-		lockTracing,
+	return run(slices.Concat([]check{{"root", checkRoot}}, kernelChecks(c.inScratch(checkUserNamespaces)), tracing, []check{
 		{"open files", checkOpenFiles}, {"tenants' shares", checkShares}, {"TCP memory", checkTCPMemory},
 		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)},
 		{"overlays", c.inScratch(checkOverlays)}, {"scratch disks", checkScratchDisks}, {"write log", checkWriteLog},
@@ -64,17 +63,18 @@ func ExamineKernel(dir string) []Finding {
 	return run(kernelChecks(func() Finding { return checkUserNamespaces(dir) }))
 }
 
-var lockTracing = check{"lock tracing", checkLockTracing}
+var tracing = []check{
+	{"exit tracing", checkExitTracing}, {"crash tracing", checkCrashTracing}, {"lock tracing", checkLockTracing},
+}
 
-// ExamineLockTracing is apart from [ExamineKernel] since it is slow, and a node can start without its result.
-func ExamineLockTracing() Finding { return run([]check{lockTracing})[0] }
+// ExamineTracing is apart from [ExamineKernel] since it is slow, and a node can start without its results.
+func ExamineTracing() []Finding { return run(tracing) }
 
 func kernelChecks(userNamespaces func() Finding) []check {
 	return []check{
 		{"cgroups", checkCgroups}, // first, since it may move the process
 		{"fuse", checkFUSE}, {"dirty pages", checkDirtyPages},
 		{"seccomp", checkSeccomp}, {"user namespaces", userNamespaces},
-		{"exit tracing", checkExitTracing}, {"crash tracing", checkCrashTracing},
 	}
 }
 

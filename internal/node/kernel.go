@@ -29,7 +29,7 @@ func (n *node) tryKernel() error {
 	if err := container.CheckTenants(n.Dir); err != nil && !n.TrustTenants {
 		n.lacks.noTenants = err.Error()
 	}
-	n.prepareLockTracing()
+	n.prepareTracing()
 	return nil
 }
 
@@ -37,12 +37,14 @@ func (n *node) warnOf(f doctor.Finding) {
 	n.Logger.Warn(f.Detail, "check", f.Check, "remedy", f.Remedy)
 }
 
-// prepareLockTracing decodes the kernel's BTF beside the rest of the start. Only a primary with live readers waits.
-func (n *node) prepareLockTracing() {
+// prepareTracing loads the kernel's programs beside the rest of the start. Only the first container may wait for that.
+func (n *node) prepareTracing() {
 	var preparing sync.WaitGroup
 	preparing.Go(func() {
-		if f := doctor.ExamineLockTracing(); f.Verdict != doctor.OK {
-			n.warnOf(f)
+		for _, f := range doctor.ExamineTracing() {
+			if f.Verdict != doctor.OK {
+				n.warnOf(f)
+			}
 		}
 	})
 	n.closers = append(n.closers, func() error {
