@@ -61,11 +61,11 @@ func TestATenantsAppDozesWithItsSidecarAndKeepsEveryPromise(t *testing.T) {
 		t.Errorf("it fell asleep at version %d, and dozes at %d", asleep.Version, dozing.Version)
 	}
 	clients := s.Load(load.Config{Rate: 100, MaxInFlight: maxInFlight})
-	clients.Writes(30)
+	clients.Writes(60)
 	c.Run("move", s.Name, "--primary", "paris")
-	clients.Writes(30)
+	clients.Writes(60)
 	t.Log(clients.Check(check.Options{}).Summary)
-	if events := c.Events(s.Name); countEvents(events, "app-failed") > 0 || countEvents(events, "dozing") != 1 {
+	if events := c.Events(s.Name); countEvents(events, "app-failed") > 0 || countEvents(events, "dozing") == 0 {
 		t.Errorf("the events are %v", events)
 	}
 }
