@@ -91,7 +91,7 @@ func (f *fleet) deployer(app images.App) func(spec rig.Spec, home admin.NodeStat
 	must(f.b, err)
 	return func(spec rig.Spec, home admin.NodeStatus) (fleetTenant, error) {
 		name := spec["name"].(string)
-		if spec["sleep"] == nil && spec["doze"] == nil {
+		if spec["sleep"] == nil {
 			spec = spec.With(rig.Spec{"sleep": tenantSleep.String()})
 		}
 		text, err := yaml.Marshal(map[string]any(spec.With(rig.Spec{"image": archive})))
