@@ -49,10 +49,6 @@ func Load() (_ *Programs, err error) {
 	if err != nil {
 		return nil, err
 	}
-	a.excerpts, err = planExcerpts(a.layout)
-	if err != nil {
-		return nil, err
-	}
 	p := &Programs{layout: a.layout, logs: map[uint32]*Log{}}
 	defer p.owned.closeIfFailed(&err)
 	a.rings, err = ebpf.NewMap(&ebpf.MapSpec{

@@ -24,6 +24,8 @@ type layout struct {
 	mtimeSeconds, mtimeNanos, ctimeSeconds, ctimeNanos int32
 
 	rest restLayout
+	// cast is what [findCast] has found.
+	cast btf.TypeID
 }
 
 // readLayout decodes all of the kernel's BTF, and keeps none of it.
@@ -73,7 +75,8 @@ func readLayout() (l layout, err error) {
 		ctimeSeconds:  field("inode", 8, "i_ctime_sec"),
 		ctimeNanos:    field("inode", 4, "i_ctime_nsec"),
 	}
-	err = types.Err()
+	l.cast, err = findCast(types)
+	err = errors.Join(err, types.Err())
 	l.rest = readRestLayout(types)
 	return l, err
 }

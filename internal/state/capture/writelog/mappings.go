@@ -51,12 +51,12 @@ func (a assembler) requireUnmapped(otherwise string) code {
 }
 
 func (a assembler) countMappings() code {
-	return read(inodeSlot, a.inodeCache+a.cacheMappings, asm.Word)
+	return a.read(inodeSlot, a.inodeCache+a.cacheMappings, asm.Word)
 }
 
 // findFaults puts in R0 the address of the file's count of faults.
 func (a assembler) findFaults() code {
-	return slices.Concat(a.inode.get(a.inodeNumber, asm.DWord), code{
+	return slices.Concat(a.read(inodeSlot, a.inodeNumber, asm.DWord), code{
 		recall(asm.R1, deviceSlot), asm.Mul.Imm(asm.R1, deviceSpread), asm.Add.Reg(asm.R0, asm.R1),
 		asm.And.Imm(asm.R0, faultCounters-1), asm.Add.Imm(asm.R0, maxDevices),
 	}, a.findCounter())

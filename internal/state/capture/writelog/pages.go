@@ -51,8 +51,8 @@ func (a assembler) copyPages() code {
 		a.checkPage("filled"),
 		code{recall(asm.R0, copiedSlot), recall(asm.R1, lengthSlot), asm.JEq.Reg(asm.R0, asm.R1, "copied")},
 
-		// Read by a helper, the count has no known bounds, which spares the verifier a path for each that it could have.
-		code{asm.Mov.Reg(asm.R0, asm.RFP)}, follow(int32(copiedSlot), asm.DWord), code{
+		// Read through a cast, the count has no known bounds, which spares the verifier a path for each that it could have.
+		code{asm.Mov.Reg(asm.R0, asm.RFP)}, a.follow(int32(copiedSlot), asm.DWord), code{
 			keep(copiedSlot), asm.Add.Imm(pieces, 1),
 			asm.JLE.Imm(pieces, MaxCallBytes/pageBytes, "next piece"), asm.Ja.Label("filled"),
 		},
@@ -65,19 +65,19 @@ func (a assembler) copyPages() code {
 func (a assembler) findPage(otherwise string) code {
 	const unknown = -1 // until the root has said how many bits of an index lie below it
 	return slices.Concat(
-		code{asm.Mov.Imm(shift, unknown)}, read(inodeSlot, a.inodeCache+a.cacheRoot, asm.DWord),
+		code{asm.Mov.Imm(shift, unknown)}, a.read(inodeSlot, a.inodeCache+a.cacheRoot, asm.DWord),
 		code{
 			keep(pageSlot).WithSymbol("descend"), asm.JLT.Imm(asm.R0, pageBytes, otherwise), // which is no address
 			asm.And.Imm(asm.R0, tagMask), asm.JEq.Imm(asm.R0, 0, "found"), asm.JNE.Imm(asm.R0, branchTag, otherwise),
 			asm.JNE.Imm(shift, unknown, "next level"),
 		},
-		read(pageSlot, a.branchShift-branchTag, asm.Byte), code{
+		a.read(pageSlot, a.branchShift-branchTag, asm.Byte), code{
 			asm.JGT.Imm(asm.R0, maxShift, otherwise), asm.Mov.Reg(shift, asm.R0), asm.Add.Imm(shift, branchBits),
 			asm.JLT.Imm(shift, branchBits, otherwise).WithSymbol("next level"), asm.Sub.Imm(shift, branchBits),
 			recall(asm.R1, indexSlot), asm.RSh.Reg(asm.R1, shift), asm.And.Imm(asm.R1, slotsInBranch-1),
 			asm.Mul.Imm(asm.R1, 8), recall(asm.R0, pageSlot), asm.Add.Reg(asm.R0, asm.R1),
 		},
-		follow(a.branchSlots-branchTag, asm.DWord), code{asm.Ja.Label("descend")}, label("found"),
+		a.follow(a.branchSlots-branchTag, asm.DWord), code{asm.Ja.Label("descend")}, label("found"),
 	)
 }
 
@@ -86,10 +86,10 @@ func (a assembler) findPage(otherwise string) code {
 // nobody else can write to the file.
 func (a assembler) checkPage(otherwise string) code {
 	return slices.Concat(
-		code{recall(asm.R0, pageSlot)}, a.page.take(), a.page.get(a.pageCache, asm.DWord),
+		a.read(pageSlot, a.pageCache, asm.DWord),
 		code{recall(asm.R1, inodeSlot), asm.Add.Imm(asm.R1, a.inodeCache), asm.JNE.Reg(asm.R0, asm.R1, otherwise)},
-		a.page.get(a.pageIndex, asm.DWord), code{recall(asm.R1, indexSlot), asm.JNE.Reg(asm.R0, asm.R1, otherwise)},
-		a.page.get(a.pageFlags, asm.DWord), code{asm.And.Imm(asm.R0, unsavedFlags), asm.JEq.Imm(asm.R0, 0, otherwise)},
+		a.read(pageSlot, a.pageIndex, asm.DWord), code{recall(asm.R1, indexSlot), asm.JNE.Reg(asm.R0, asm.R1, otherwise)},
+		a.read(pageSlot, a.pageFlags, asm.DWord), code{asm.And.Imm(asm.R0, unsavedFlags), asm.JEq.Imm(asm.R0, 0, otherwise)},
 	)
 }
 

@@ -54,7 +54,7 @@ const (
 	copiedSlot
 	indexSlot
 	pageSlot
-	lastSlot = pageSlot
+	loopSlot
 )
 
 // These registers keep their values across calls of helpers.
@@ -70,7 +70,6 @@ type code = asm.Instructions
 // assembler writes the programs. They keep no state between the two ends of a write: the reader pairs the records.
 type assembler struct {
 	layout
-	excerpts
 	rings, counters *ebpf.Map
 	// pagesAt is what [Programs.locatePages] has found.
 	pagesAt uint64
@@ -107,10 +106,10 @@ func (a assembler) findCounter() code {
 
 func increment() code { return code{asm.Mov.Imm(asm.R1, 1), asm.StoreXAdd(asm.R0, asm.R1, asm.DWord)} }
 
-// findRing takes the excerpt of the inode in R0, and ends the program unless that is on a watched mount.
+// findRing takes the inode in R0, and ends the program unless that is on a watched mount.
 func (a assembler) findRing() code {
 	return slices.Concat(
-		code{keep(inodeSlot)}, a.inode.take(), a.inode.get(a.inodeSuper, asm.DWord), follow(a.superDevice, asm.Word),
+		code{keep(inodeSlot)}, a.read(inodeSlot, a.inodeSuper, asm.DWord), a.follow(a.superDevice, asm.Word),
 		code{keep(deviceSlot)}, lookUp(a.rings, deviceSlot), code{asm.Mov.Reg(ringAt, asm.R0)},
 	)
 }
@@ -119,9 +118,9 @@ func (a assembler) findRing() code {
 func (a assembler) chooseWrite() code {
 	const writes = 1 // IOMAP_WRITE
 	return slices.Concat(
-		code{asm.LoadMem(asm.R0, asm.R1, 0, asm.DWord)}, a.loop.take(), a.loop.get(a.loopFlags, asm.Word),
+		code{asm.LoadMem(asm.R0, asm.R1, 0, asm.DWord), keep(loopSlot)}, a.read(loopSlot, a.loopFlags, asm.Word),
 		code{asm.And.Imm(asm.R0, writes), asm.JEq.Imm(asm.R0, 0, "end")},
-		a.loop.get(a.loopInode, asm.DWord), a.findRing(),
+		a.read(loopSlot, a.loopInode, asm.DWord), a.findRing(),
 	)
 }
 
@@ -130,13 +129,13 @@ func (a assembler) chooseWrite() code {
 func (a assembler) measure() code {
 	return slices.Concat(
 		code{asm.Mov.Imm(asm.R0, 0), keep(endsSlot), keep(faultsSlot)},
-		a.loop.get(a.loopPosition, asm.DWord), code{keep(offsetSlot)},
-		a.loop.get(a.loopLeft, asm.DWord), code{keep(lengthSlot)},
-		a.loop.get(a.loopMapped, asm.DWord), code{
+		a.read(loopSlot, a.loopPosition, asm.DWord), code{keep(offsetSlot)},
+		a.read(loopSlot, a.loopLeft, asm.DWord), code{keep(lengthSlot)},
+		a.read(loopSlot, a.loopMapped, asm.DWord), code{
 			asm.JEq.Imm(asm.R0, 0, "no data"), asm.Mov.Imm(asm.R0, 1), keep(endsSlot),
 			recall(asm.R0, lengthSlot), asm.JNE.Imm(asm.R0, 0, "no data"),
 		},
-		a.loop.get(a.loopStart, asm.DWord), code{
+		a.read(loopSlot, a.loopStart, asm.DWord), code{
 			recall(asm.R1, offsetSlot), keep(offsetSlot), asm.Sub.Reg(asm.R1, asm.R0),
 			asm.Mov.Reg(asm.R0, asm.R1), keep(lengthSlot),
 		},
@@ -203,16 +202,16 @@ func (a assembler) describe() code {
 		code{asm.FnGetCurrentPidTgid.Call()}, put(unsafe.Offsetof(h.thread), asm.Word),
 		code{recall(asm.R0, offsetSlot)}, put(unsafe.Offsetof(h.offset), asm.DWord),
 		code{recall(asm.R0, lengthSlot)}, put(unsafe.Offsetof(h.length), asm.DWord),
-		a.inode.get(a.inodeNumber, asm.DWord), put(unsafe.Offsetof(h.inode), asm.DWord),
+		a.read(inodeSlot, a.inodeNumber, asm.DWord), put(unsafe.Offsetof(h.inode), asm.DWord),
 		code{recall(asm.R0, maxPieceSlot), asm.JEq.Imm(asm.R0, 0, "filled")},
 		code{recall(asm.R0, inodeSlot)}, put(unmapped+unsafe.Offsetof(h.unmapped.inodeAt), asm.DWord),
 		code{recall(asm.R0, counterSlot)}, put(unmapped+unsafe.Offsetof(h.unmapped.counter), asm.DWord),
 		code{recall(asm.R0, faultsSlot)}, put(unmapped+unsafe.Offsetof(h.unmapped.faults), asm.DWord),
-		a.inode.get(a.inodeSize, asm.DWord), put(unsafe.Offsetof(h.size), asm.DWord),
-		a.inode.get(a.mtimeSeconds, asm.DWord), put(unsafe.Offsetof(h.mtimeSeconds), asm.DWord),
-		a.inode.get(a.mtimeNanos, asm.Word), put(unsafe.Offsetof(h.mtimeNanos), asm.Word),
-		a.inode.get(a.ctimeSeconds, asm.DWord), put(unsafe.Offsetof(h.ctimeSeconds), asm.DWord),
-		a.inode.get(a.ctimeNanos, asm.Word), put(unsafe.Offsetof(h.ctimeNanos), asm.Word),
+		a.read(inodeSlot, a.inodeSize, asm.DWord), put(unsafe.Offsetof(h.size), asm.DWord),
+		a.read(inodeSlot, a.mtimeSeconds, asm.DWord), put(unsafe.Offsetof(h.mtimeSeconds), asm.DWord),
+		a.read(inodeSlot, a.mtimeNanos, asm.Word), put(unsafe.Offsetof(h.mtimeNanos), asm.Word),
+		a.read(inodeSlot, a.ctimeSeconds, asm.DWord), put(unsafe.Offsetof(h.ctimeSeconds), asm.DWord),
+		a.read(inodeSlot, a.ctimeNanos, asm.Word), put(unsafe.Offsetof(h.ctimeNanos), asm.Word),
 	)
 }
 
