@@ -164,5 +164,6 @@ func (l *writeLog) end() {
 	log := l.log
 	l.log, l.files, l.running = nil, nil, 0
 	l.on.Store(false)
+	l.touches.forgetAll()
 	go func() { _ = log.Close() }() // The kernel takes milliseconds over it, and the process's end does the same.
 }

@@ -24,9 +24,10 @@ type sparing struct {
 	// sparedTimes is what the kernel said of them in the last pass.
 	sparedTimes []flusher.Times
 	// copied are those of them that are not logged, and copies is what the last pass read of them.
-	copied  []flusher.File
-	copies  []flusher.Copy
-	copying copying
+	copied   []flusher.File
+	copies   []flusher.Copy
+	copying  copying
+	glancing glancing
 	// Of the files that are open for writing, these count those that passes flush, those that are logged, and those
 	// that are neither logged nor copied.
 	flushed, logged, unlogged int
@@ -145,7 +146,8 @@ func (m *Mount) sparedWithKnownTimes() map[volume.Inode]bool {
 		for inode := range m.spared {
 			if f := l.files[inode]; f != nil && f.logged {
 				attr, err := m.fs.view.GetAttr(inode)
-				known[inode] = err == nil && l.log.HasTimes(f.unmapped, attr.Mtime, attr.Ctime)
+				kernels, ok := f.kernels.Attributes()
+				known[inode] = err == nil && ok && kernels.Mtime == attr.Mtime && kernels.Ctime == attr.Ctime
 			}
 		}
 	})

@@ -101,9 +101,21 @@ func (l *Locker) Flush(wanted func(node uint64) bool, restOf func(fd int) func()
 // frees its page cache, which takes a while.
 func (l *Locker) Close() { l.files.close() }
 
-// borrow has the flusher open a file. One byte, with the descriptor if there is one, precedes its reply.
-func (l *Link) borrow(node uint64) (fd int, err error) {
-	if err := l.send(request{op: opLend, files: []File{{Node: node}}}); err != nil {
+// WithPath calls use with a descriptor that only names a tracked file, and so makes no request as it is closed.
+func (l *Link) WithPath(node uint64, use func(fd int)) error {
+	fd, err := l.borrowBy(opLendPath, node)
+	if err != nil {
+		return err
+	}
+	use(fd)
+	return unix.Close(fd)
+}
+
+func (l *Link) borrow(node uint64) (fd int, err error) { return l.borrowBy(opLend, node) }
+
+// borrowBy has the flusher open a file. One byte, with the descriptor if there is one, precedes its reply.
+func (l *Link) borrowBy(op op, node uint64) (fd int, err error) {
+	if err := l.send(request{op: op, files: []File{{Node: node}}}); err != nil {
 		return notOpen, err
 	}
 	rights, rightsLen := make([]byte, unix.CmsgSpace(4)), 0
@@ -126,9 +138,9 @@ func (l *Link) borrow(node uint64) (fd int, err error) {
 }
 
 // lend is the flusher's side of borrow.
-func (m *mount) lend(c conn, node uint64) error {
+func (m *mount) lend(c conn, node uint64, flags int) error {
 	var rights []byte
-	fd, err := m.open(node, unix.O_RDWR|unix.O_NONBLOCK) // only so that it may take write locks; a lease fails it
+	fd, err := m.open(node, flags)
 	if err == nil {
 		defer func() { _ = unix.Close(fd) }()
 		rights = unix.UnixRights(fd)

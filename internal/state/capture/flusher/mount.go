@@ -24,7 +24,9 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 	case opStat:
 		err = m.stat(r.files)
 	case opLend:
-		err = m.lend(c, r.files[0].Node)
+		err = m.lend(c, r.files[0].Node, unix.O_RDWR|unix.O_NONBLOCK) // so that it may take write locks; a lease fails it
+	case opLendPath:
+		err = m.lend(c, r.files[0].Node, unix.O_PATH)
 	case opList:
 		err = m.list(r.files[0].Node, r.spans[0].Offset)
 	case opPrefetch:

@@ -22,6 +22,7 @@ const (
 	opPass op = iota
 	opTrack
 	opLend
+	opLendPath
 	opStat
 	opPrefetch
 	opWriteBackEarly

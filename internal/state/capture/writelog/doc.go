@@ -17,7 +17,7 @@
 // # What it cannot see
 //
 // A call that fails or is killed before it has sent its request can still move the file's times. So the reader
-// must ask the kernel for those, unless [Log.HasTimes] shows that it has them.
+// must ask the kernel for those, which it can do through an [Inode].
 //
 // # Goroutines
 //

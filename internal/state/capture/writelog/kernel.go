@@ -29,10 +29,16 @@ type Programs struct {
 	layout layout
 	rings  *ebpf.Map // by device
 
-	onWrite, onFault, peeker *ebpf.Program
-	// counters has, for each device, the records that found its ring full. The counts of faults follow those.
+	onWrite, onFault, onLock, peeker, looker *ebpf.Program
+	// pagesAt is what [Programs.locatePages] has found.
+	pagesAt uint64
+	// counters has, for each device, the records that found its ring full. The counts of faults and locks follow.
 	counters []atomic.Uint64
 	owned    resources
+
+	// window is what the looker has last copied.
+	windowMu sync.Mutex
+	window   []byte
 
 	mu sync.Mutex
 	// logs says whose ring each device has. A device's number can pass to a new mount before the old log is closed.
@@ -58,7 +64,7 @@ func Load() (_ *Programs, err error) {
 		return nil, fmt.Errorf("make the table of rings: %w", err)
 	}
 	p.rings, p.owned = a.rings, append(p.owned, a.rings)
-	const counters = maxDevices + faultCounters
+	const counters = firstLockCounter + lockCounters
 	a.counters, err = ebpf.NewMap(&ebpf.MapSpec{
 		Type: ebpf.Array, Flags: unix.BPF_F_MMAPABLE, KeySize: 4, ValueSize: 8, MaxEntries: counters,
 	})
@@ -71,11 +77,11 @@ func Load() (_ *Programs, err error) {
 		return nil, err
 	}
 	p.counters = unsafe.Slice(counterAt(memory), counters)
-	p.peeker, err = p.load("writelog_peek", peekProgram())
-	if err != nil {
+	if err := p.loadReaders(); err != nil {
 		return nil, err
 	}
-	a.pagesAt, err = p.locatePages()
+	a.pagesAt = p.pagesAt
+	p.onLock, err = p.load("writelog_lock", a.lockProgram())
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +94,28 @@ func Load() (_ *Programs, err error) {
 		return nil, err
 	}
 	return p, nil
+}
+
+// loadReaders loads the programs by which this process reads the kernel's memory.
+func (p *Programs) loadReaders() error {
+	window, err := ebpf.NewMap(&ebpf.MapSpec{
+		Type: ebpf.Array, Flags: unix.BPF_F_MMAPABLE, KeySize: 4, ValueSize: pageBytes, MaxEntries: 1,
+	})
+	if err != nil {
+		return fmt.Errorf("make the window: %w", err)
+	}
+	p.owned = append(p.owned, window)
+	p.window, err = p.owned.mmap(window, 0, pageBytes, unix.PROT_READ)
+	if err == nil {
+		p.looker, err = p.load("writelog_look", lookProgram(window))
+	}
+	if err == nil {
+		p.peeker, err = p.load("writelog_peek", peekProgram())
+	}
+	if err == nil {
+		p.pagesAt, err = p.locatePages()
+	}
+	return err
 }
 
 func (p *Programs) load(name string, instructions code) (*ebpf.Program, error) {
@@ -108,6 +136,7 @@ func (p *Programs) attach() (err error) {
 	defer links.closeIfFailed(&err)
 	for tracepoint, program := range map[string]*ebpf.Program{
 		"iomap_iter": p.onWrite, "mm_filemap_fault": p.onFault, "mm_filemap_map_pages": p.onFault,
+		"posix_lock_inode": p.onLock,
 	} {
 		attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: program})
 		if err != nil {

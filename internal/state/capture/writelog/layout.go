@@ -23,7 +23,8 @@ type layout struct {
 
 	mtimeSeconds, mtimeNanos, ctimeSeconds, ctimeNanos int32
 
-	rest restLayout
+	inodeLayout
+	inodeBytes int32
 	// cast is what [findCast] has found.
 	cast btf.TypeID
 }
@@ -41,9 +42,12 @@ func readLayout() (l layout, err error) {
 	if _, err := types.AnyTypesByName("iomap_write_ops"); err != nil {
 		return l, fmt.Errorf("the write log needs Linux 6.17 or later: %w", errors.ErrUnsupported)
 	}
-	var page *btf.Struct
+	var page, inode *btf.Struct
 	if types.TypeByName("page", &page) != nil || page.Size != pageStructBytes {
 		return l, fmt.Errorf("the kernel's struct page has an unusual size: %w", errors.ErrUnsupported)
+	}
+	if err := types.TypeByName("inode", &inode); err != nil {
+		return l, fmt.Errorf("find the kernel's struct inode: %w", err)
 	}
 	field := types.Offset
 	l = layout{
@@ -77,6 +81,6 @@ func readLayout() (l layout, err error) {
 	}
 	l.cast, err = findCast(types)
 	err = errors.Join(err, types.Err())
-	l.rest = readRestLayout(types)
+	l.inodeLayout, l.inodeBytes = readInodeLayout(types), int32(inode.Size)
 	return l, err
 }

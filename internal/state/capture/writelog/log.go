@@ -32,7 +32,9 @@ type Log struct {
 
 	consumer, producer *atomic.Uint64
 	records            []byte // mapped twice in a row, so that no record wraps
-	next               Position
+	// The programs use the lines of memory that hold those two, and wait for each that this process has touched.
+	// So end is what the producer's said last, and freed what the consumer's was last told.
+	next, end, freed Position
 
 	lossesBefore, skipsBefore uint64
 	pairing                   pairing
@@ -103,8 +105,10 @@ func (l *Log) Position() Position { return l.next }
 
 // Next reads one record, if there is one. The event's bytes are valid until the next call.
 func (l *Log) Next() (e Event, ok bool) {
-	l.consumer.Store(uint64(l.next))
-	if l.next == l.End() {
+	if l.next == l.end || l.next-l.freed >= maxUnfreedBytes {
+		l.free()
+	}
+	if l.next == l.end {
 		return Event{}, false
 	}
 	record := l.records[l.next%ringBytes:]
@@ -116,6 +120,18 @@ func (l *Log) Next() (e Event, ok bool) {
 	record = record[unix.BPF_RINGBUF_HDR_SZ:]
 	h := (*header)(unsafe.Pointer(&record[0]))
 	return l.pairing.take(h, record[headerBytes:][:h.dataBytes]), true
+}
+
+// maxUnfreedBytes is how much may have been read before the programs hear of it.
+const maxUnfreedBytes = 128 << 10
+
+// free gives the programs the room of all that has been read, and looks for more.
+func (l *Log) free() {
+	if l.freed != l.next {
+		l.freed = l.next
+		l.consumer.Store(uint64(l.next))
+	}
+	l.end = l.End()
 }
 
 // Err returns nil only if the log lacks no call that had begun by the position which has been read.
@@ -138,7 +154,7 @@ func (l *Log) Restart() {
 	l.lossesBefore, l.pairing = l.losses(), pairing{}
 	l.skipsBefore, l.pairing.err = l.programs.skips()
 	l.next = l.End()
-	l.consumer.Store(uint64(l.next))
+	l.free()
 }
 
 // OnBursts calls read whenever much of the log waits to be read, and returns once the log is being closed.

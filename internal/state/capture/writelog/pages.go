@@ -23,6 +23,8 @@ const (
 	tagMask, branchTag = 3, 2
 	// These are PG_writeback and PG_dirty.
 	unsavedFlags = 1<<1 | 1<<4
+	// upToDateFlag is PG_uptodate.
+	upToDateFlag = 1 << 3
 )
 
 // copyPages gives the record the bytes of the write, or leaves it with none.

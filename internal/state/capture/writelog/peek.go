@@ -2,9 +2,9 @@ package writelog
 
 import (
 	"math"
-	"time"
 	"unsafe"
 
+	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 )
@@ -12,7 +12,7 @@ import (
 const (
 	// thisTask stands for the address of the calling thread's task_struct.
 	thisTask = 1
-	// unreadable is what a peek gives if it fails.
+	// unreadable is what a peek or a look gives if it fails.
 	unreadable = math.MaxUint32
 )
 
@@ -35,21 +35,25 @@ func peekProgram() code {
 	}
 }
 
-// peek returns four bytes of one of the kernel's structures. The library's Run would allocate, at every cut.
-func (p *Programs) peek(structure uint64, offset int32) uint32 {
-	return p.peekPast(0, structure, offset)
+// lookProgram is run with an address and a length, and copies that to a window of one page.
+func lookProgram(window *ebpf.Map) code {
+	return code{
+		asm.LoadMem(asm.R3, asm.R1, 0, asm.DWord), asm.LoadMem(asm.R2, asm.R1, 8, asm.DWord),
+		asm.JGT.Imm(asm.R2, pageBytes, "failed"), asm.LoadMapValue(asm.R1, window.FD(), 0),
+		asm.FnProbeReadKernel.Call(), asm.JNE.Imm(asm.R0, 0, "failed"), asm.Return(),
+		asm.Mov.Imm(asm.R0, -1).WithSymbol("failed"), asm.Return(),
+	}
 }
 
-// peekPast is peek, but gives unreadable unless the four bytes at the address guard, which it reads first, are zero.
-func (p *Programs) peekPast(guard, structure uint64, offset int32) uint32 {
-	arguments := [...]uint64{structure, uint64(offset), guard}
+// run runs one of those. The library's Run would allocate, at every cut.
+func run(program *ebpf.Program, arguments [3]uint64) uint32 {
 	attr := struct { // the start of bpf_attr's test
 		program, result uint32
 		_               [32]byte
 		argumentBytes   uint64
 		arguments       unsafe.Pointer
 	}{
-		program: uint32(p.peeker.FD()), argumentBytes: uint64(unsafe.Sizeof(arguments)),
+		program: uint32(program.FD()), argumentBytes: uint64(unsafe.Sizeof(arguments)),
 		arguments: unsafe.Pointer(&arguments),
 	}
 	_, _, errno := unix.RawSyscall(unix.SYS_BPF, unix.BPF_PROG_TEST_RUN,
@@ -60,18 +64,28 @@ func (p *Programs) peekPast(guard, structure uint64, offset int32) uint32 {
 	return attr.result
 }
 
-// HasTimes reports whether the kernel has these times for a file, in nanoseconds since 1970.
-// It makes four system calls.
-func (l *Log) HasTimes(file Unmapped, mtime, ctime int64) bool {
-	p := l.programs
-	has := func(seconds, nanos int32, want int64) bool {
-		const second = int64(time.Second)
-		return p.peek(file.inodeAt, nanos) == uint32(want%second) && p.peek(file.inodeAt, seconds) == uint32(want/second)
-	}
-	return has(p.layout.mtimeSeconds, p.layout.mtimeNanos, mtime) && has(p.layout.ctimeSeconds, p.layout.ctimeNanos, ctime)
+// peek returns four bytes of one of the kernel's structures.
+func (p *Programs) peek(structure uint64, offset int32) uint32 {
+	return p.peekPast(0, structure, offset)
+}
+
+// peekPast is peek, but gives unreadable unless the four bytes at the address guard, which it reads first, are zero.
+func (p *Programs) peekPast(guard, structure uint64, offset int32) uint32 {
+	return run(p.peeker, [3]uint64{structure, uint64(offset), guard})
 }
 
 // peekAddress returns a pointer that does not change.
 func (p *Programs) peekAddress(structure uint64, offset int32) uint64 {
 	return uint64(p.peek(structure, offset)) | uint64(p.peek(structure, offset+4))<<32
+}
+
+// look calls use with up to a page of the kernel's memory, and reports whether it could.
+func (p *Programs) look(at uint64, bytes int32, use func(fields)) bool {
+	p.windowMu.Lock()
+	defer p.windowMu.Unlock()
+	ok := run(p.looker, [3]uint64{at, uint64(bytes)}) != unreadable
+	if ok {
+		use(p.window[:bytes])
+	}
+	return ok
 }
