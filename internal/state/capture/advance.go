@@ -154,12 +154,13 @@ func (m *Mount) explainHeldLock(to *volume.View, held []locks.Lock, uncovered lo
 	return fmt.Errorf("%w, on %s", ErrLockHeld, m.fs.describe(volume.Inode(uncovered.Inode)))
 }
 
-// move changes the view and the kernel's caches. Only a flush shows which pages the app
-// has stored to, and those must be refreshed too. It runs beside the rest, as it takes as long.
+// move changes the view and the kernel's caches. The pages that the app has stored to must be refreshed too.
+// If it takes a flush to find them, that runs beside the rest, as it takes as long.
 func (m *Mount) move(to *volume.View) ([]volume.Change, error) {
 	m.fs.undo.begin()
 	flushed := func() error { return nil }
-	if len(m.tracked) > 0 {
+	whole, overwrites := m.planOverwrite(to)
+	if len(m.tracked) > 0 && !overwrites {
 		flushed = m.link.BeginPass()
 	}
 	changes, err := m.advanceView(to)
@@ -167,6 +168,9 @@ func (m *Mount) move(to *volume.View) ([]volume.Change, error) {
 		err = m.refreshKernel(changes, flushed)
 	}
 	err = cmp.Or(flushed(), err)
+	if overwrites && err == nil {
+		err = m.overwrite(whole)
+	}
 	if stored := m.fs.undo.end(); err == nil {
 		err = m.refreshPages(m.withinFiles(stored))
 	}

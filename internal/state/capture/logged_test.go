@@ -231,7 +231,7 @@ func TestAMountHasALogOnlyWhileItIsBusy(t *testing.T) {
 }
 
 func TestCutsWriteBackALoggedFileALittleAtATime(t *testing.T) {
-	const blocks = 3 * minSweptBlocks
+	const blocks = 3 * minStepBlocks
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
 	p.cacheInFull()
 	for n := range int64(blocks) {
@@ -244,7 +244,7 @@ func TestCutsWriteBackALoggedFileALittleAtATime(t *testing.T) {
 		return n
 	}
 	eventually(t, "a sweep has begun", func() bool { p.commit(); return p.sweep.inode == inode || dirty() < blocks })
-	for left := blocks - minSweptBlocks; left >= 0; left -= minSweptBlocks {
+	for left := blocks - minStepBlocks; left >= 0; left -= minStepBlocks {
 		eventually(t, fmt.Sprint(left, " blocks are dirty"), func() bool { return dirty() <= left })
 		if len(p.sweep.blocks) > left {
 			t.Fatalf("the sweep has %d blocks left, want %d", len(p.sweep.blocks), left)

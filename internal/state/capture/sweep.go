@@ -21,6 +21,8 @@ const (
 	urgentBlocks = maxDirtyBytes * 5 / 16 / volume.BlockSize
 	// A sweep takes at most so many cuts.
 	sweepSteps, urgentSweepSteps = 48, 8
+	// Each step wakes the flusher and the server, which costs as much as twenty pages.
+	minStepBlocks = 64
 )
 
 // sweep is the writeback of one logged file. A Mount's flushMu guards it.
@@ -49,7 +51,7 @@ func (m *Mount) sweepOn(prompt bool) {
 	if prompt && !l.isAtRest(s.inode) { // Writeback would contend with the app, which may be in a burst.
 		return
 	}
-	if n := min(max(minSweptBlocks, s.all/steps+1), len(s.blocks)); n > 0 {
+	if n := min(max(minStepBlocks, s.all/steps+1), len(s.blocks)); n > 0 {
 		from, to := s.blocks[0]*volume.BlockSize, (s.blocks[n-1]+1)*volume.BlockSize
 		s.blocks = s.blocks[n:]
 		// The next pass meets whatever is wrong.

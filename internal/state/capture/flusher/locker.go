@@ -81,13 +81,7 @@ func (l *Locker) Flush(wanted func(node uint64) bool, restOf func(fd int) func()
 		return err
 	}
 	for node, f := range l.files.opened {
-		if !f.writable || !wanted(node) {
-			continue
-		}
-		if f.isAtRest == nil && restOf != nil {
-			f.isAtRest = restOf(f.fd)
-		}
-		if f.isAtRest != nil && f.isAtRest() {
+		if !f.writable || !wanted(node) || restOf != nil && l.IsAtRest(node, restOf) {
 			continue
 		}
 		if err := unix.Fsync(f.fd); err != nil {
@@ -95,6 +89,18 @@ func (l *Locker) Flush(wanted func(node uint64) bool, restOf func(fd int) func()
 		}
 	}
 	return nil
+}
+
+// IsAtRest reports whether a file is open here, and is known to need no flush.
+func (l *Locker) IsAtRest(node uint64, restOf func(fd int) func() bool) bool {
+	f := l.files[node]
+	if f == nil || f.fd == notOpen {
+		return false
+	}
+	if f.isAtRest == nil {
+		f.isAtRest = restOf(f.fd)
+	}
+	return f.isAtRest()
 }
 
 // Close lets go of the files. Call it while the Link is open: the last file of a mount
