@@ -38,6 +38,8 @@ type cut struct {
 	// A prompt cut returns to the phase that it interrupted.
 	prompt      bool
 	interrupted phase
+	// awaitsCompanyUntil is set if the first that it holds is a write. See companyTime.
+	awaitsCompanyUntil time.Duration
 
 	sealed       bool
 	sealedAt     time.Duration
@@ -271,6 +273,9 @@ func (p *Pipeline) wrote(now time.Duration, a *Attempt, record ledger.Record) {
 		p.slowest, p.slowestAt = took, now
 	}
 	p.finishedAt = now
+	if len(p.next.held) == 0 {
+		p.next.awaitsCompanyUntil = now + companyTime
+	}
 	if !p.sampled {
 		p.firstResponse += (min(now-p.idleUntil, 2*p.quickResponse()) - p.firstResponse) / 4
 		p.sampled = true

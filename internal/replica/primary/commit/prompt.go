@@ -16,6 +16,8 @@ const (
 	// These are the least times from any cut to a prompt one. With less than responseInterval, too few writes would
 	// share an entry.
 	burstInterval, responseInterval = 750 * time.Microsecond, 1500 * time.Microsecond
+	// While other writes run, a response waits this long for them. If they end, one quiet cut does the work of two.
+	companyTime = 500 * time.Microsecond
 	// A response may leave up to minLead before a cut that live readers can use. Slow seals raise that, up to maxLead.
 	minLead, maxLead = 2500 * time.Microsecond, 10 * time.Millisecond
 
@@ -25,7 +27,7 @@ const (
 	// While responses leave with prompt cuts it is open for promptOpenTime, or for liveOpenTime with live readers.
 	promptOpenTime, liveOpenTime = 10 * time.Millisecond, 3 * time.Millisecond
 	// Those get their cut after idleOpenTime already, at any moment when no write is running, since that holds none up.
-	idleOpenTime = 1500 * time.Microsecond
+	idleOpenTime = 500 * time.Microsecond
 
 	// A failover leaves in doubt the writes that the last cut has listed. So no response is worth a cut that lists more
 	// than maxListed, as it would on a machine that is short of CPU, where failovers are likeliest.
@@ -63,6 +65,9 @@ func (p *Pipeline) promptAt() time.Duration {
 	case len(p.next.held) == 0, !p.respondsPromptly(), p.unshipped > 1:
 	case p.phase == open, !p.hasLiveReaders: // Once the gate is shut, the usual cut is either near or too far.
 		at = p.sealAt + max(responseInterval, 3*p.promptTime, p.slack())
+		if len(p.writing) > 0 {
+			at = max(at, p.next.awaitsCompanyUntil)
+		}
 	}
 	mayList := p.drains == 0 && p.listsFrom <= at
 	canSeal := (p.phase == open || p.phase == settling) && p.unshipped <= Shippers
@@ -103,7 +108,7 @@ func (p *Pipeline) openTime() time.Duration {
 		least = min(busyOpenTime*time.Duration(1+p.backlogCuts), busyInterval)
 	case !p.respondsPromptly():
 	case p.hasLiveReaders && len(p.writing) == 0:
-		least = idleOpenTime
+		return max(idleOpenTime, p.slack())
 	case p.hasLiveReaders:
 		least = liveOpenTime
 	default:

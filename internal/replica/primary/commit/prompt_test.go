@@ -102,7 +102,8 @@ const afterASlowCommit = `
 		wait 2ms`
 
 const bIsCutPromptly = `
-		finish b   -> record b, record c as running, record d as running, seal promptly
+		finish b
+		wait 500us -> record b, record c as running, record d as running, seal promptly
 		sealed`
 
 func TestWithoutLiveReadersAResponseLeavesWithAPromptCut(t *testing.T) {
@@ -128,7 +129,8 @@ func TestNoResponseIsWorthACutThatWouldLeaveManyWritesInDoubt(t *testing.T) {
 		finish b   -> record b`
 	const listed = "record d as running, record e as running, record f as running, record g as running"
 	play(t, afterASlowCommit+crowd+`
-		finish c   -> record c, `+listed+`, seal promptly`)
+		finish c   -> record c
+		wait 500us -> `+listed+`, seal promptly`)
 
 	// Writes that are in doubt already do not count.
 	play(t, afterASlowCommit+crowd+`
@@ -136,7 +138,8 @@ func TestNoResponseIsWorthACutThatWouldLeaveManyWritesInDoubt(t *testing.T) {
 		sealed
 		commit     -> release b
 		wait 2ms
-		finish c   -> record c, seal promptly`)
+		finish c
+		wait 500us -> record c, seal promptly`)
 }
 
 func TestAUsualCutFollowsAPromptOneThoughNothingWaitsForIt(t *testing.T) {
@@ -160,6 +163,14 @@ func TestWithLiveReadersAResponseLeavesOnlyJustAheadOfAUsualCut(t *testing.T) {
 		revealed   -> 1 of 2
 		commit 3   -> release b, release c, release d
 		revealed   -> 3 of 3`)
+}
+
+func TestAResponseWaitsAMomentForTheRunningWritesToShareItsCut(t *testing.T) {
+	play(t, "live"+afterASlowCommit+`
+		finish b
+		wait 400us
+		finish c
+		finish d   -> record b, record c, record d, seal quietly`)
 }
 
 func TestLiveReadersGetTheirCutEarlyIfNoWriteIsRunning(t *testing.T) {
