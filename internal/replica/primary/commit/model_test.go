@@ -18,7 +18,9 @@ const us = time.Microsecond
 // A machine is how long each step takes on the mean, in a model of a primary whose app runs one write at a time.
 type machine struct {
 	writesPerSecond float64
-	live            bool
+	// clients, if set, replaces that with so many, each of which writes again once it has its response.
+	clients int
+	live    bool
 	// A write travels to the app and back, and has it to itself in between. One in checkpointEvery has a burst too.
 	travel, alone, checkpoint time.Duration
 	checkpointEvery           int
@@ -38,7 +40,7 @@ type timedPrimary struct {
 	isSealing                      bool
 	written, unsealed              int
 	appFreeAt, proposedAt, alarmAt time.Duration
-	committedAt                    time.Duration
+	committedAt, appIdle           time.Duration
 
 	cuts, usualCuts, listed int
 	waits, lags             []time.Duration
@@ -62,7 +64,9 @@ func (p *timedPrimary) about(mean time.Duration) time.Duration {
 }
 
 func (p *timedPrimary) arrive() {
-	p.at(p.now+time.Duration(p.random.ExpFloat64()/p.writesPerSecond*float64(time.Second)), p.arrive)
+	if p.clients == 0 {
+		p.at(p.now+time.Duration(p.random.ExpFloat64()/p.writesPerSecond*float64(time.Second)), p.arrive)
+	}
 	a, arrived := &Attempt{Key: ledger.Key{Text: fmt.Sprint(p.random.Uint64())}}, p.now
 	a.Tell = func(step Step) {
 		switch step {
@@ -72,6 +76,9 @@ func (p *timedPrimary) arrive() {
 			p.at(p.now+p.about(p.travel), func() { p.runInApp(a) })
 		default:
 			p.waits, p.unshown = append(p.waits, p.now-arrived), append(p.unshown, p.now)
+			if p.clients > 0 {
+				p.at(p.now+p.about(4*p.travel), p.arrive)
+			}
 		}
 	}
 	p.Arrive(p.now, a)
@@ -79,7 +86,7 @@ func (p *timedPrimary) arrive() {
 
 func (p *timedPrimary) runInApp(a *Attempt) {
 	const burstGap = 400 * us
-	p.written++
+	p.written, p.appIdle = p.written+1, p.appIdle+max(p.now-p.appFreeAt, 0)
 	p.appFreeAt = max(p.appFreeAt, p.now) + p.about(p.alone)
 	for end := p.appFreeAt + p.checkpoint; p.written%p.checkpointEvery == 0 && p.appFreeAt < end; {
 		p.appFreeAt += burstGap
@@ -136,7 +143,10 @@ func (m machine) play() *timedPrimary {
 	p := &timedPrimary{machine: m, random: rand.New(rand.NewPCG(1, 2))}
 	p.Pipeline = New(Config{Admission: admit.New(time.Minute), HasReaders: m.live, HasLiveReaders: m.live})
 	p.AllowPromptCuts(true)
-	for p.arrive(); p.now < modelLength; p.doTasks() {
+	for range max(m.clients, 1) {
+		p.arrive()
+	}
+	for ; p.now < modelLength; p.doTasks() {
 		next := p.events[len(p.events)-1]
 		p.now, p.events = next.at, p.events[:len(p.events)-1]
 		next.do()
@@ -172,5 +182,10 @@ func BenchmarkRulesForCuts(b *testing.B) {
 			m.live, m.writesPerSecond = live, rate
 			fmt.Printf("live readers %-5v %4.0f writes/s: %v\n", live, rate, m.play())
 		}
+		m := quietMachine
+		m.live, m.clients, m.alone = live, 384, 210*us
+		p := m.play()
+		fmt.Printf("  a flood makes %d/s, with the app idle for %d%%: %v\n",
+			p.written/int(modelLength/time.Second), 100*p.appIdle/modelLength, p)
 	}
 }
