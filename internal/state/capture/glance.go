@@ -3,6 +3,7 @@ package capture
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
@@ -18,11 +19,14 @@ const (
 	passesBeforeGlance, maxGlancedFiles = 4, 64
 	// A lock that comes or goes spoils the listing of its file.
 	glanceTries = 3
+	// Only a trip shows that the flusher has died or is held.
+	maxTripGap = 250 * time.Millisecond
 )
 
 // glancing belongs to one list of tracked files. A Mount's flushMu guards it.
 type glancing struct {
 	passes int
+	tripAt time.Time
 	inodes map[uint64]writelog.Inode
 	buffer []byte
 }
@@ -30,6 +34,7 @@ type glancing struct {
 // passOverSameFiles is [flusher.Link.Pass].
 func (m *Mount) passOverSameFiles(copied []flusher.File) (held []locks.Lock, copies []flusher.Copy, err error) {
 	ok := m.flushed == 0 && len(m.tracked) <= maxGlancedFiles && m.findInKernel()
+	ok = ok && time.Since(m.glancing.tripAt) < maxTripGap
 	if ok {
 		held, ok = m.glanceAtLocks()
 	}
@@ -37,6 +42,7 @@ func (m *Mount) passOverSameFiles(copied []flusher.File) (held []locks.Lock, cop
 		copies, ok = m.glancing.copy(copied)
 	}
 	if !ok {
+		defer func() { m.glancing.tripAt = time.Now() }()
 		return m.link.Pass(copied...)
 	}
 	m.glances.Add(1)

@@ -32,7 +32,7 @@ func TestAGlanceFindsWhatTheFlusherDoes(t *testing.T) {
 	p, seed := startGlancing(t), rand.Uint64()
 	t.Logf("seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
-	for step := range steps {
+	for step := 0; step < steps || p.glances.Load() < steps; step++ {
 		lock := call{Op: "fcntl", Slot: random.IntN(2), Flags: unix.F_SETLK, Offset: random.Int64N(20), Len: random.Int64N(6)}
 		lock.Mode = []uint32{unix.F_RDLCK, unix.F_WRLCK, unix.F_UNLCK}[random.IntN(3)]
 		p.must(lock, call{Op: "store", Slot: 1, Text: fmt.Sprint(step)})
@@ -51,9 +51,6 @@ func TestAGlanceFindsWhatTheFlusherDoes(t *testing.T) {
 			t.Fatalf("step %d: a glance found %v and %d copies, and the flusher %v and %d",
 				step, held, len(copies), wantHeld, len(wantCopies))
 		}
-	}
-	if glances := p.glances.Load(); glances < steps {
-		t.Errorf("only %d of %d passes were glances", glances, 2*steps)
 	}
 }
 

@@ -5,9 +5,9 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// A move must undo what the reader has stored to its files, and only a flush shows which pages those are. All reads wait
-// for that, through five wake-ups in a row. But most readers store only to small disposable files, which take far less
-// time to overwrite whole. Their pages stay dirty, which also spares the app a fault. See journal/short-gates.md.
+// A move must undo what the reader has stored to its files, and only a flush shows which pages those are. All reads
+// wait for that, through five wake-ups in a row. But most readers store only to small disposable files, which take far
+// less time to overwrite whole. Their pages stay dirty, which also spares the app a fault. See journal/short-gates.md.
 
 // planOverwrite returns the files to overwrite, and reports whether the kernel says that no other can need a flush.
 // The caller holds flushMu.

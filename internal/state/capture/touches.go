@@ -10,9 +10,9 @@ import (
 )
 
 // A store may end a burst of writes by truncating the file to the size that it has. For the view to take that in order,
-// the app would have to wait until the whole burst had been read from the log. But such a call is only a touch: it moves
-// the file's times and nothing else. So it is answered at once, and the times follow with the log. Nothing rests on
-// that, since a cut compares the times of every file that has been open for writing with the kernel's.
+// the app would have to wait until the whole burst had been read from the log. But such a call is only a touch: it
+// moves the file's times and nothing else. So it is answered at once, and the times follow with the log. Nothing rests
+// on that, since a cut compares the times of every file that has been open for writing with the kernel's.
 
 // touches is safe for concurrent use, and never waits for the log.
 type touches struct {

@@ -44,7 +44,7 @@ func readInodeLayout(types *bpf.Types) inodeLayout {
 	return l
 }
 
-// An Inode is where the kernel keeps a file of a FUSE mount. To look there cannot block, and sends the mount no request.
+// An Inode is where the kernel keeps a file of a FUSE mount. To look there cannot block, and makes no request.
 // Nothing holds the file there, so every method may report that it cannot tell. That of the zero value always does.
 type Inode struct {
 	programs          *Programs
