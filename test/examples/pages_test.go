@@ -27,7 +27,10 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-var pageLoads = flag.Int("page-loads", 9, "how often BenchmarkPages loads each page, with each state of the cache")
+var (
+	pageLoads  = flag.Int("page-loads", 9, "how many pages BenchmarkPages loads with each state of the cache")
+	waterfalls = flag.Bool("waterfalls", false, "have BenchmarkPages print the requests of its last pages")
+)
 
 const tokyoToLondon = 220 * time.Millisecond
 
@@ -45,8 +48,10 @@ type page struct {
 	loginPath, login string
 	// loginReady, if set, matches an element that the script needs.
 	loginReady string
-	// The page at path is ready once it has loaded, and has an element that matches ready.
-	path, ready string
+	// A page is ready once it has loaded, and has an element that matches ready.
+	ready string
+	// first is the page that Driftwell may learn from. No timed one is loaded twice: each is next, with a new number.
+	first, next string
 	// wantSpeedup is zero for a page that has no target.
 	wantSpeedup float64
 }
@@ -65,7 +70,8 @@ var adminLogin = map[string]any{
 func mediaWiki(variant string, env map[string]any) page {
 	return page{
 		example: "mediawiki", variant: variant, env: env, onlyFromInit: true,
-		path: "/mediawiki/index.php/Main_Page", ready: "#pt-logout",
+		first: "/mediawiki/index.php/Main_Page", next: "/mediawiki/index.php?title=Main_Page&action=history&limit=%d",
+		ready:     "#pt-logout",
 		loginPath: "/mediawiki/index.php?title=Special:UserLogin", loginReady: "#userloginForm form",
 		login: formScript("#userloginForm form", map[string]string{
 			"wpName": "Admin", "wpPassword": "change-me-please", "wploginattempt": "1",
@@ -75,18 +81,21 @@ func mediaWiki(variant string, env map[string]any) page {
 
 var pages = []page{
 	{
-		example: "django", drafted: true, path: "/admin/auth/user/", ready: "#result_list", wantSpeedup: 3,
+		example: "django", drafted: true, ready: "#result_list", wantSpeedup: 3,
+		first: "/admin/auth/user/", next: "/admin/auth/user/?id__lt=%d",
 		loginPath: "/admin/login/?next=/admin/",
 		login:     formScript("#login-form", map[string]string{"username": "admin", "password": "change-me-please"}),
 	},
 	{
-		example: "dokuwiki", path: "/dokuwiki/doku.php?id=wiki:welcome", ready: "li.logout",
+		example: "dokuwiki", ready: "li.logout",
+		first: "/dokuwiki/doku.php?id=wiki:welcome", next: "/dokuwiki/doku.php?id=notes:day%d",
 		initFlags: []string{"--port", "80", "--state", "/var/lib/dokuwiki"}, env: adminLogin,
 		loginPath: "/dokuwiki/doku.php?do=login",
 		login:     formScript("#dw__login", map[string]string{"u": "admin", "p": "change-me-please"}),
 	},
 	{
-		example: "pocketbase", path: "/_/", ready: ".page-header .breadcrumbs", loginPath: "/api/health",
+		example: "pocketbase", ready: ".page-header .breadcrumbs", loginPath: "/api/health",
+		first: "/_/", next: "/_/?visit=%d",
 		initFlags: []string{"--port", "8090", "--state", "/pb_data"}, env: adminLogin,
 		login: `fetch("/api/collections/_superusers/auth-with-password", {method: "POST",
 			body: new URLSearchParams({identity: "admin@example.com", password: "change-me-please"})})
@@ -94,68 +103,131 @@ var pages = []page{
 	},
 	mediaWiki("", nil), mediaWiki("-without-apcu", map[string]any{"MAIN_CACHE": "CACHE_NONE"}),
 	{ // Its image is made by hand, since npm must compile some of it: see journal/automatic-readers.md.
-		example: "directus", onlyFromInit: true, path: "/admin/users", ready: ".layout-cards .card",
-		loginPath: "/server/ping",
+		example: "directus", onlyFromInit: true, ready: ".layout-cards .card",
+		first: "/admin/users", next: "/admin/users?visit=%d", loginPath: "/server/ping",
 		login: `fetch("/auth/login", {method: "POST", headers: {"Content-Type": "application/json"},
 			body: JSON.stringify({email: "admin@example.com", password: "change-me-please", mode: "session"})})`,
 	},
 	{
-		example: "node-red", onlyFromInit: true, path: "/", ready: ".red-ui-tabs .red-ui-tab",
+		example: "node-red", onlyFromInit: true, ready: ".red-ui-tabs .red-ui-tab", first: "/", next: "/?visit=%d",
 		initFlags: []string{"--state", "/data"}, loginPath: "/settings", login: "Promise.resolve()",
 	},
 }
 
-// BenchmarkPages times whole pages in Chromium, for a user in Tokyo: from one bare server in London, and from a
-// cluster with the primary there and a copy in Tokyo. The spec is either that of `init` with `readers: auto`, or has
-// `outbound: true` and what `check --write` adds.
+// A setting is one way to deploy an app, whose first primary is in London.
+type setting struct {
+	spec func(*rig.Cluster) rig.Spec
+	// staysFar stands for an app with more users in Europe: the primary stays there, and somebody writes between loads.
+	staysFar bool
+	// hasCopy adds one in Tokyo, by hand.
+	hasCopy     bool
+	wantSpeedup float64
+}
+
+// BenchmarkPages times whole pages in Chromium, for a user in Tokyo, beside one bare server in London.
 func BenchmarkPages(b *testing.B) {
 	for _, p := range pages {
-		b.Run(p.example+p.variant+"/init", func(b *testing.B) { p.measure(b, p.draftedSpec, 3) })
+		name := p.example + p.variant
+		b.Run(name+"/init", func(b *testing.B) { p.measure(b, setting{spec: p.draftedSpec, wantSpeedup: 3}) })
+		b.Run(name+"/far", func(b *testing.B) { p.measure(b, setting{spec: p.draftedSpec, staysFar: true}) })
 		if !p.onlyFromInit {
-			b.Run(p.example+"/checked", func(b *testing.B) { p.measure(b, p.checkedSpec, p.wantSpeedup) })
+			checked := setting{spec: p.checkedSpec, hasCopy: true, wantSpeedup: p.wantSpeedup}
+			b.Run(name+"/checked", func(b *testing.B) { p.measure(b, checked) })
 		}
 	}
 }
 
-// learningLoads come before any is timed, and readingTime follows each load.
-const learningLoads, readingTime = 4, 2 * time.Second
+const (
+	// learningLoads come before any is timed, and readingTime follows each load.
+	learningLoads, readingTime = 3, 2 * time.Second
+	// longestVisit is for how long the user goes on loading pages, in the hope that the primary comes.
+	longestVisit = 3 * time.Minute
+)
 
-func (p page) measure(b *testing.B, makeSpec func(*rig.Cluster) rig.Spec, wantSpeedup float64) {
-	topology := rig.Sites(tokyoToLondon, "london", "paris", "tokyo")
-	topology.RTTMillis["london"]["paris"] = 10
+func (p page) measure(b *testing.B, how setting) {
+	topology := rig.Sites(tokyoToLondon, "london", "paris", "tokyo", "osaka")
+	topology.RTTMillis["london"]["paris"], topology.RTTMillis["tokyo"]["osaka"] = 10, 10
 	c := rig.Up(b, topology)
-	service := c.Deploy(makeSpec(c), "--primary", "london")
-	c.Run("copy", "add", service.Name, "--site", "tokyo")
-	sides := []*visit{
-		p.logIn(b, acrossTheWorld(b, startBare(c, service.Spec))), p.logIn(b, c.Gateway("tokyo-1")),
+	spec := how.spec(c)
+	bare := startBare(c, spec)
+	farBare, nearBare := p.logIn(b, behind(b, tokyoToLondon, bare)), p.logIn(b, behind(b, 0, bare))
+	if how.staysFar {
+		spec["placement"] = "manual"
 	}
-	table := bench.NewTable(b)
+	service := c.Deploy(spec, "--primary", "london")
+	if how.hasCopy {
+		c.Run("copy", "add", service.Name, "--site", "tokyo")
+	}
+	table, ours := bench.NewTable(b), p.logIn(b, c.Gateway("tokyo-1"))
+	if !how.staysFar && !how.hasCopy {
+		ours.awaitPrimary(b, service, table)
+	}
+	number := 100
 	for _, cache := range []string{"empty", "warm"} {
-		var millis [2][]float64
-		for range learningLoads + *pageLoads {
-			for i, side := range sides {
+		var millis [3][]float64
+		for round := range learningLoads + *pageLoads {
+			path := p.first
+			if number++; round >= learningLoads {
+				path = fmt.Sprintf(p.next, number)
+			}
+			if how.staysFar {
+				service.Send("london-1", "POST "+p.loginPath, "") // Whatever the app makes of it, that is a new version.
+			}
+			for i, side := range []*visit{farBare, nearBare, ours} {
 				if cache == "empty" {
 					side.tab.EmptyCache()
 				}
-				millis[i] = append(millis[i], side.load())
+				millis[i] = append(millis[i], side.load(path))
+			}
+			if want, got := farBare.contents(), ours.contents(); got != want && round >= learningLoads {
+				b.Errorf("%s is wrong: the bare server's has\n%s\nand this has\n%s", path, want, got)
 			}
 			bench.Hold(b, readingTime)
 		}
-		sorted := func(side int) []float64 { return slices.Sorted(slices.Values(millis[side][learningLoads:])) }
-		bare, ours := sorted(0), sorted(1)
-		table.Notef(cache+" cache", "bare %s; replicated %s", describeLoads(bare), describeLoads(ours))
-		table.Notef("  the first loads", "%.0f ms", millis[1][:learningLoads])
-		table.Notef("  requests", "%s, of which %s went to London", sides[1].fetched(0), sides[1].fetched(tokyoToLondon))
-		if speedup := bare[len(bare)/2] / ours[len(ours)/2]; wantSpeedup > 0 {
-			table.AtLeast("  times as fast", "%.1f", speedup, wantSpeedup)
+		far, near, replicated := timed(millis[0]), timed(millis[1]), timed(millis[2])
+		table.Notef(cache+" cache", "bare %s; replicated %s", far, replicated)
+		table.Notef("  requests", "%s, of which %s went to London", ours.fetched(0), ours.fetched(tokyoToLondon))
+		table.Notef("  a bare server next door", "%s: %.1f times as fast", near, far.median()/near.median())
+		if speedup := far.median() / replicated.median(); how.wantSpeedup > 0 {
+			table.AtLeast("  times as fast", "%.1f", speedup, how.wantSpeedup)
 		} else {
 			table.Notef("  times as fast", "%.1f", speedup)
+		}
+		if *waterfalls {
+			fmt.Println(ours.waterfall())
 		}
 	}
 	fmt.Printf("%s\n", c.Run("status", service.Name))
 }
 
-// draftedSpec adds only readers and the app's own settings, and keeps the primary from moving to the one user.
+// awaitPrimary loads the first page, with a warm cache, until the planner has brought the primary.
+func (v *visit) awaitPrimary(b *testing.B, service *rig.Service, table *bench.Table) {
+	began, loads := time.Now(), 1
+	for ; service.Primary() != "tokyo-1" && time.Since(began) < longestVisit; loads++ {
+		v.tab.Follow(v.first) // If the primary has just moved, this may be a login page.
+		bench.Hold(b, readingTime)
+	}
+	table.Notef("the primary", "at %s after %.0f s and %d pages", service.Primary(), time.Since(began).Seconds(), loads)
+	v.tab.Follow(v.first)
+	bench.Hold(b, 3*readingTime)
+	if v.tab.Eval(fmt.Sprintf("String(!document.querySelector(%q))", v.ready)) == "true" {
+		table.Notef("  the move", "ended the login")
+		v.enter(b)
+	}
+}
+
+// loadTimes are in milliseconds, and in order.
+type loadTimes []float64
+
+func timed(millis []float64) loadTimes { return slices.Sorted(slices.Values(millis[learningLoads:])) }
+
+func (t loadTimes) median() float64 { return t[len(t)/2] }
+
+func (t loadTimes) String() string {
+	return fmt.Sprintf("%.0f ms (%.0f to %.0f)", t.median(), t[0], t[len(t)-1])
+}
+
+// draftedSpec adds only the app's own settings to what `init` writes.
 func (p page) draftedSpec(c *rig.Cluster) (spec rig.Spec) {
 	image := filepath.Join("..", "..", "build", p.example+".tar")
 	if disk.Exists(filepath.Join("..", "..", "examples", p.example)) {
@@ -169,13 +241,10 @@ func (p page) draftedSpec(c *rig.Cluster) (spec rig.Spec) {
 	if p.env != nil {
 		keys["env"] = p.env
 	}
-	return rig.Spec(keys).With(rig.Spec{"placement": "manual", "readers": "auto"})
+	return keys
 }
 
-func describeLoads(sorted []float64) string {
-	return fmt.Sprintf("%.0f ms (%.0f to %.0f)", sorted[len(sorted)/2], sorted[0], sorted[len(sorted)-1])
-}
-
+// checkedSpec has `outbound: true` and what `check --write` adds.
 func (p page) checkedSpec(c *rig.Cluster) rig.Spec {
 	parse := func(text []byte) (spec map[string]any) {
 		c.Must(yaml.Unmarshal(text, &spec))
@@ -184,7 +253,6 @@ func (p page) checkedSpec(c *rig.Cluster) rig.Spec {
 	var spec rig.Spec
 	if p.drafted {
 		spec = p.draftedSpec(c)
-		delete(spec, "readers")
 	} else {
 		spec = example{name: p.example}.spec(c)
 	}
@@ -196,12 +264,12 @@ func (p page) checkedSpec(c *rig.Cluster) rig.Spec {
 	return parse(testkit.Must(os.ReadFile(file)))
 }
 
-// acrossTheWorld returns a URL at which each request to a server takes one more round trip. That flatters the server,
+// behind returns a URL at which each request to a server takes one more round trip. That flatters the server,
 // whose connections cost no handshake and no slow start.
-func acrossTheWorld(b *testing.B, server http.RoundTripper) string {
+func behind(b *testing.B, trip time.Duration, server http.RoundTripper) string {
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Transport: server, Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL.Scheme, r.Out.URL.Host = "http", "container"
-		<-time.After(tokyoToLondon)
+		<-time.After(trip)
 	}})
 	b.Cleanup(proxy.Close)
 	return proxy.URL
@@ -216,21 +284,27 @@ type visit struct {
 
 func (p page) logIn(b *testing.B, url string) *visit {
 	v := &visit{page: p, origin: strings.Replace(url, "127.0.0.1", p.example+".localhost", 1)}
-	v.tab = chromium.Open(b, v.origin+p.loginPath)
-	bench.Hold(b, 2*time.Second) // to type. DokuWiki's response to a late request for its icon would undo the login.
-	v.tab.Await(cmp.Or(p.loginReady, "html"), "")
-	v.tab.Resolve(p.login)
-	v.tab.OnEachPage(fmt.Sprintf(`addEventListener("load", function look() {
-		if (!document.querySelector(%q)) return setTimeout(look, 2)
-		document.documentElement.dataset.readyAt = performance.now()
-	})`, p.ready))
-	v.load()
+	v.tab = chromium.Open(b, "about:blank")
+	v.tab.OnEachPage(fmt.Sprintf(`performance.setResourceTimingBufferSize(1000)
+		addEventListener("load", function look() {
+			if (!document.querySelector(%q)) return setTimeout(look, 2)
+			document.documentElement.dataset.readyAt = performance.now()
+		})`, p.ready))
+	v.enter(b)
 	return v
 }
 
-// load follows a link to the page, and returns the milliseconds until it was ready.
-func (v *visit) load() float64 {
-	v.tab.Follow(v.path)
+func (v *visit) enter(b *testing.B) {
+	v.tab.Visit(v.origin + v.loginPath)
+	bench.Hold(b, 2*time.Second) // to type. DokuWiki's response to a late request for its icon would undo the login.
+	v.tab.Await(cmp.Or(v.loginReady, "html"), "")
+	v.tab.Resolve(v.login)
+	v.load(v.first)
+}
+
+// load follows a link to a page, and returns the milliseconds until it was ready.
+func (v *visit) load(path string) float64 {
+	v.tab.Follow(path)
 	v.tab.Await("html[data-ready-at]", "")
 	return testkit.Must(strconv.ParseFloat(v.tab.Eval("document.documentElement.dataset.readyAt"), 64))
 }
@@ -239,4 +313,20 @@ func (v *visit) load() float64 {
 func (v *visit) fetched(forwarding time.Duration) string {
 	return v.tab.Eval(fmt.Sprintf(`performance.getEntries().filter(r => r.transferSize > 0 &&
 		r.serverTiming.some(t => t.name == "forwarding" && t.duration >= %d)).length`, forwarding.Milliseconds()))
+}
+
+// contents describes the last page by its title, and by the path, status and length of each script and style sheet.
+// Queries are left out, since they may have the time of the installation.
+func (v *visit) contents() string {
+	return v.tab.Eval(`[document.title.split(" : ")[0], ...[...document.querySelectorAll("script[src], link[rel=stylesheet]")]
+		.flatMap(e => performance.getEntriesByName(e.src || e.href).slice(0, 1))
+		.map(r => [new URL(r.name).pathname, r.responseStatus, r.decodedBodySize].join(" ")).sort()].join("\n")`)
+}
+
+// waterfall lists the last page's requests that the browser's cache did not answer.
+func (v *visit) waterfall() string {
+	return v.tab.Eval(`performance.getEntries().filter(r => r.transferSize > 0).map(r => [
+		Math.round(r.requestStart), Math.round(r.responseEnd), r.initiatorType, r.transferSize,
+		r.serverTiming.map(t => t.name + "=" + Math.round(t.duration)).join(" "),
+		r.name.slice(location.origin.length, location.origin.length + 80)].join("\t")).join("\n")`)
 }
