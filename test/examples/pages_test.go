@@ -179,10 +179,10 @@ func (p page) measure(b *testing.B, how setting) {
 				}
 				millis[i] = append(millis[i], side.load(path))
 			}
+			bench.Hold(b, readingTime)
 			if want, got := farBare.contents(), ours.contents(); got != want && round >= learningLoads {
 				b.Errorf("%s is wrong: the bare server's has\n%s\nand this has\n%s", path, want, got)
 			}
-			bench.Hold(b, readingTime)
 		}
 		far, near, replicated := timed(millis[0]), timed(millis[1]), timed(millis[2])
 		table.Notef(cache+" cache", "bare %s; replicated %s", far, replicated)
@@ -208,7 +208,7 @@ func (v *visit) awaitPrimary(b *testing.B, service *rig.Service, table *bench.Ta
 		bench.Hold(b, readingTime)
 	}
 	table.Notef("the primary", "at %s after %.0f s and %d pages", service.Primary(), time.Since(began).Seconds(), loads)
-	v.tab.Follow(v.first)
+	v.tab.Follow(fmt.Sprintf(v.next, 100))
 	bench.Hold(b, 3*readingTime)
 	if v.tab.Eval(fmt.Sprintf("String(!document.querySelector(%q))", v.ready)) == "true" {
 		table.Notef("  the move", "ended the login")
@@ -318,7 +318,7 @@ func (v *visit) fetched(forwarding time.Duration) string {
 // contents describes the last page by its title, and by the path, status and length of each script and style sheet.
 // Queries are left out, since they may have the time of the installation.
 func (v *visit) contents() string {
-	return v.tab.Eval(`[document.title.split(" : ")[0], ...[...document.querySelectorAll("script[src], link[rel=stylesheet]")]
+	return v.tab.Eval(`[document.title, ...[...document.querySelectorAll("script[src], link[rel=stylesheet]")]
 		.flatMap(e => performance.getEntriesByName(e.src || e.href).slice(0, 1))
 		.map(r => [new URL(r.name).pathname, r.responseStatus, r.decodedBodySize].join(" ")).sort()].join("\n")`)
 }
