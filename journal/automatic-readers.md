@@ -26,8 +26,8 @@ A reader that is started afresh on committed files is what the service would be 
 
 The alternatives in that table were reasoned about, and not built.
 
-**[A review](bugs/automatic-readers-trusted-too-much.md) then took out the rule for other IDs, and took `auto` out of what `init` writes.** The figures below are from before that.
-They need `readers: auto` added to `init`'s spec, and were not measured again. Each returns to one page, so none should rest on that rule, except that of Directus's unasked items, which no longer holds.
+**[A review](bugs/automatic-readers-trusted-too-much.md) then took out the rule for other IDs and the responses made beforehand, and took `auto` out of what `init` writes.** The figures below are from before that.
+They need `readers: auto` added to `init`'s spec, and were not measured again. Those of pages with tokens, such as Django's, and of Directus's unasked items no longer hold.
 
 ## What each step gained
 

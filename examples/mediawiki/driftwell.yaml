@@ -4,6 +4,5 @@ port: 80
 state: /data
 env: {ADMIN_PASSWORD: change-me-please}
 consistency: session
-readers: auto
 reads:
   - GET /

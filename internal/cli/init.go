@@ -31,8 +31,8 @@ image: %s
 # stop_grace: 10s # how long the app may take to save and exit
 `
 
-// readsText is in every draft that has a port for HTTP. Automatic readers make some apps' pages five times as fast
-// from afar. They are off because no comparison shows what a read does to the app's memory, and are for a tenant who
+// readsText is in every draft that has a port for HTTP. Automatic readers save a far client a trip for each read
+// that it repeats. They are off because no comparison shows what a read does to the app's memory, and are for a tenant who
 // knows that it does nothing: see journal/automatic-readers.md.
 const readsText = `
 consistency: session # each client sees its own writes at once, and those of others soon

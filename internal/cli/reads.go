@@ -85,8 +85,7 @@ func describeReads(service status.Service) (lines []string) {
 // farCauses explains why a copy passes a read on under `readers: auto`.
 var farCauses = map[string]string{
 	"unproven":      "reader and primary had not yet agreed for that caller, or not since a write",
-	"differs":       "the reader's response differs from the primary's: the app may keep it in memory",
-	"varies":        "it has tokens that only the primary may make, so only a return within a minute is near",
+	"differs":       "the reader's response differs: it has a token, or the app keeps it in memory",
 	"changes-files": "it changes a file",
 	"not-success":   "the response is no success",
 	"incomparable":  "the response is too large to compare",

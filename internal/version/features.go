@@ -14,7 +14,7 @@ const (
 //
 // Keep the rows in alphabetical order.
 var (
-	// AutoReaders is the spec's `readers: auto`.
+	// AutoReaders is the spec's `readers: auto`, and the volume's record of a logout under it.
 	AutoReaders = Feature{since: 5}
 	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
 	ClaimsInMemos = Feature{since: 5}

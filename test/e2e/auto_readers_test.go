@@ -69,7 +69,7 @@ func (m *clubMember) readUntilNear(outcome, path string) (answer rig.Answer) {
 func (m *clubMember) readBesideReader(times int, outcome, path string) {
 	m.Cluster.T.Helper()
 	for range times {
-		m.readUntilNear("200", "/clock")
+		m.readUntilNear("200 a room", "/rooms/0")
 		m.at("rome-1", outcome, "GET "+path, "")
 	}
 }
@@ -94,6 +94,12 @@ func TestAutomaticReadersMissNoLogoutAndNoWithdrawal(t *testing.T) {
 	ann.at("london-1", "200", "POST /logout", "") // Rome's gateway does not see it, and no file shows it.
 	ann.at("rome-1", "403", "GET /me", "")
 	ann.readBesideReader(5, "403", "/me")
+
+	eve := &clubMember{Service: s, login: "eve"}
+	eve.readUntilNear("200 eve", "/me")
+	eve.at("london-1", "302", "GET /logout", "") // Nor does the spec call this a write.
+	(&clubMember{Service: s, token: eve.token}).readUntilNear("200", "/clock")
+	eve.at("rome-1", "403", "GET /me", "")
 
 	stranger := &clubMember{Service: s}
 	stranger.at("london-1", "200", "PUT /files/news", "first")
@@ -133,7 +139,9 @@ func TestAutomaticReadersLeaveWhatIsInMemoryToThePrimary(t *testing.T) {
 
 	// Only the primary knows the tokens that it has made, and takes each once.
 	for range 3 {
-		first, second := bob.readUntilNear("200", "/form"), bob.readUntilNear("200", "/form")
+		bob.readUntilNear("200", "/clock")
+		first, _ := bob.at("rome-1", "200", "GET /form", "")
+		second, _ := bob.at("rome-1", "200", "GET /form", "")
 		for _, form := range []rig.Answer{first, second} {
 			bob.at("rome-1", "200", "POST /form/"+strings.TrimPrefix(form.Body, "token "), "")
 		}

@@ -1,7 +1,7 @@
 // Package auto serves reads under `readers: auto`, where nobody has vouched for the app.
 //
 // A copy gives each read to its reader. Package agreement says whether the client may have that answer. If not, the
-// copy asks the primary, passes its answer on, and compares the two. If so, it mostly asks the primary all the same,
+// copy asks the primary, passes its answer on, and compares the two. If so, it asks the primary all the same,
 // in the background. So the primary's app sees about as many reads as it would without readers: they save clients
 // time, and save the primary no work.
 //
@@ -43,16 +43,20 @@ type Server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// recording is held while the record of a logout is written.
+	recording sync.Mutex
 
 	mu          sync.Mutex
 	release     *release // nil until the first read
 	comparisons int
 }
 
-// release is what has been learned of one release's app. The Server's lock guards its learner and routes.
+// release is what has been learned of one release's app. The Server's lock guards its learner, samples and routes.
 type release struct {
 	number  id.Release
-	learner agreement.Learner[spare]
+	learner agreement.Learner[unseen]
+	// samples has a channel for each that is under way, which is closed as it ends.
+	samples map[turnKey]chan struct{}
 	routes  routes
 	image   imageFiles
 }
@@ -98,7 +102,7 @@ func (s *Server) newJob(req *exchange.Request, primary Primary, places int) *job
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.release == nil || s.release.number < req.Release {
-		s.release = &release{number: req.Release}
+		s.release = &release{number: req.Release, samples: map[turnKey]chan struct{}{}}
 	}
 	if s.comparisons >= places || s.ctx.Err() != nil || s.release.number != req.Release {
 		return nil

@@ -5,30 +5,25 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/auto/agreement"
 )
 
-// probeDelay lets a token that changes every second do so.
-const probeDelay = 1100 * time.Millisecond
-
-type comparison = agreement.Comparison[spare]
+type comparison = agreement.Comparison[unseen]
 
 // compare learns from the primary's answer, which was asked for at that moment and time.
 func (j *job) compare(
-	asked agreement.Moment, began time.Time, t *trial, answer *exchange.Answer, isSpare bool,
+	asked agreement.Moment, began time.Time, t *trial, answer *exchange.Answer, isSample bool,
 ) (comparison, agreement.Lesson) {
 	reply, ok := replyOf(answer, began) // If not, it is empty, and agrees with nothing.
 	t.settle()
 	c := comparison{Asked: asked, Read: j.read, Trial: &t.judged, Primary: &reply.Reply, Version: answer.Version}
-	if isSpare && ok {
-		c.Spare = spareOf(answer)
+	if isSample {
+		c.Unseen = unseenOf(answer)
 	}
 	j.mu.Lock()
 	lesson := j.of.learner.Learn(c)
 	j.mu.Unlock()
-	if lesson.Trouble == agreement.Differs && !lesson.Probe {
+	if lesson.Trouble == agreement.Differs {
 		j.reader.Refresh()
 	}
 	if !ok || !t.isComparable {
@@ -37,61 +32,25 @@ func (j *job) compare(
 	return c, lesson
 }
 
-// followUp makes the further reads that a lesson calls for.
+// followUp finds out whether a reply on which the two agree is the same for everybody.
 func (j *job) followUp(ctx context.Context, t *trial, c comparison, lesson agreement.Lesson) {
 	if lesson.IsExact && lesson.Trouble == agreement.Near {
 		j.publish(ctx, t, c)
 	}
-	if lesson.Probe {
-		wantsSpare := j.probe(ctx, c, 0)
-		if !wantsSpare && !lesson.IsExact {
-			wantsSpare = j.probe(ctx, c, probeDelay)
-		}
-		if !wantsSpare && lesson.Trouble == agreement.Differs {
-			j.reader.Refresh()
-		}
-		lesson.WantsSpare = lesson.WantsSpare || wantsSpare
-	}
-	if lesson.WantsSpare && j.primary != nil {
-		j.sample(ctx, j.ask(), t)
-	}
 }
 
-// probe gives the reader a read twice more, with a pause between, and reports whether that calls for a spare.
-func (j *job) probe(ctx context.Context, c comparison, pause time.Duration) bool {
-	version := c.Trial.Base
-	first := j.tryAside(ctx, version)
-	if first == nil || pause > 0 && !notify.Sleep(ctx, pause) {
-		return false
-	}
-	again := j.tryAside(ctx, version)
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.of.learner.Probed(c, first, again)
-}
-
-// tryAside makes a trial that no client gets, or returns nil.
-func (j *job) tryAside(ctx context.Context, atLeast id.Version) *agreement.Trial {
-	t, err := j.try(ctx, j.req, atLeast, nil)
-	if err != nil {
-		return nil
-	}
-	t.Close()
-	t.settle()
-	if !t.isComparable {
-		return nil
-	}
-	return &t.judged
-}
-
-// sample compares a trial with an answer of the primary's that no client gets.
-func (j *job) sample(ctx context.Context, f *flight, t *trial) (c comparison, lesson agreement.Lesson, ok bool) {
+// sample compares a trial that the client has been given with the primary's answer to the same read.
+func (j *job) sample(ctx context.Context, f *flight, t *trial) {
 	answer, err := f.await(ctx)
 	if err != nil {
-		return c, lesson, false
+		j.endTurn()
+		return
 	}
 	defer answer.Close()
-	c, lesson = j.compare(f.asked, f.began, t, answer, true)
-	lesson.WantsSpare = false // If this one is too large, so is the next.
-	return c, lesson, true
+	c, lesson := j.compare(f.asked, f.began, t, answer, true)
+	j.endTurn()
+	if lesson.Trouble == agreement.Differs {
+		j.countMismatch()
+	}
+	j.followUp(ctx, t, c, lesson)
 }

@@ -63,12 +63,9 @@ func (j *job) count(reason agreement.Reason, file string) {
 }
 
 func (j *job) countFar(t *trial, lesson agreement.Lesson) {
-	switch {
-	case lesson.WantsSpare:
-		j.count(agreement.Varies, "")
-	case lesson.Trouble == agreement.ChangesFiles:
+	if lesson.Trouble == agreement.ChangesFiles {
 		j.count(lesson.Trouble, t.Changed)
-	default:
+	} else {
 		j.count(cmp.Or(lesson.Trouble, agreement.Unproven), "")
 	}
 }

@@ -30,6 +30,11 @@ func (s *Server) Serve(
 		return relayed(primary(ctx, req))
 	}
 	j.read.Seen, j.primary = atLeast, j.heedingLogouts(primary)
+	if owed := j.awaitTurn(ctx); owed != nil {
+		j.count(agreement.Differs, "")
+		j.end()
+		return relayed(owed, nil)
+	}
 	now := s.moment()
 	s.mu.Lock()
 	resting, isExpected := j.of.learner.Resting(now, j.read), j.of.learner.Expects(now, j.read)
@@ -87,11 +92,7 @@ func (j *job) race(ctx context.Context, local *attempt, isExpected bool) (*excha
 		j.goOn(func(context.Context) { f.abandon() })
 		return nil, local.err
 	case isExpected && local.err == nil && local.trial.isComparable:
-		now := j.moment()
-		j.mu.Lock()
-		verdict := j.of.learner.Judge(now, j.read, &local.trial.judged)
-		j.mu.Unlock()
-		if verdict.Reason == agreement.Near {
+		if verdict := j.judge(local.trial, f != nil); verdict.Reason == agreement.Near {
 			return j.serveNear(local.trial, verdict, f), nil
 		}
 	}
@@ -102,33 +103,18 @@ func (j *job) race(ctx context.Context, local *attempt, isExpected bool) (*excha
 }
 
 // serveNear takes f for its sample, unless that is nil.
-func (j *job) serveNear(t *trial, verdict agreement.Verdict[spare], f *flight) *exchange.Answer {
+func (j *job) serveNear(t *trial, verdict agreement.Verdict, f *flight) *exchange.Answer {
 	j.count(agreement.Near, "")
 	answer := *t.Answer
 	answer.Header, answer.Version = t.Header.Clone(), verdict.Version
-	if s := verdict.Spare; s != nil {
-		t.Close()
-		answer.Header, answer.Body = s.header, exchange.NewBody(s.body)
-		if date := t.Header["Date"]; date != nil {
-			answer.Header["Date"] = date
-		}
-	}
 	exchange.CopyCanServe.Set(answer.Header)
-	if f == nil && !verdict.Sample {
+	if !verdict.Sample {
 		j.end()
 		return &answer
 	} else if f == nil {
 		f = j.ask()
 	}
-	j.goOn(func(ctx context.Context) {
-		c, lesson, ok := j.sample(ctx, f, t)
-		if ok && lesson.Trouble == agreement.Differs {
-			j.countMismatch()
-		}
-		if ok {
-			j.followUp(ctx, t, c, lesson)
-		}
-	})
+	j.goOn(func(ctx context.Context) { j.sample(ctx, f, t) })
 	return &answer
 }
 

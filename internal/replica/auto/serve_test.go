@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -22,16 +24,19 @@ type forgetfulApp struct {
 	name                     string
 	isOut                    bool
 	embargoed, inbox, latest string
-	tokens                   int
+	tokens, reads            int
 }
 
 func (a *forgetfulApp) serve(path string) *exchange.Answer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.reads++
 	status, header, body := http.StatusOK, http.Header{}, "secret "+path
 	switch {
 	case path == "/leave":
 		a.isOut, status = true, http.StatusFound
+	case path == "/bye":
+		a.isOut, body = true, "bye"
 	case path == "/forget":
 		a.isOut = true
 		header.Set("Set-Cookie", "s=; Expires=Thu, 01 Jan 1970 00:00:00 GMT")
@@ -58,6 +63,8 @@ type bench struct {
 	primary forgetfulApp
 	mu      sync.Mutex
 	reader  *forgetfulApp
+	// writes counts those of the one client, whose token covers them all.
+	writes atomic.Uint64
 }
 
 func onBench(t *testing.T, test func(*bench)) {
@@ -76,8 +83,11 @@ func (b *bench) replaceReader() {
 	b.reader = &forgetfulApp{name: "reader"}
 }
 
-func (*bench) Writes() reader.Writes { return reader.Writes{Committed: 1, Last: 1} }
-func (*bench) Refresh()              {}
+func (b *bench) version() id.Version { return id.Version(1 + b.writes.Load()) }
+func (b *bench) Writes() reader.Writes {
+	return reader.Writes{Committed: b.version(), Last: b.version()}
+}
+func (*bench) Refresh() {}
 
 func (b *bench) Try(_ context.Context, req *exchange.Request, _ id.Version, admitted func()) (*reader.Trial, error) {
 	if admitted != nil {
@@ -85,18 +95,20 @@ func (b *bench) Try(_ context.Context, req *exchange.Request, _ id.Version, admi
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return &reader.Trial{Answer: b.reader.serve(req.URI), Base: 1}, nil
+	return &reader.Trial{Answer: b.reader.serve(req.URI), Base: b.version()}, nil
 }
 
 func (b *bench) askPrimary(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	time.Sleep(200 * time.Millisecond)
-	return b.primary.serve(req.URI), nil
+	answer := b.primary.serve(req.URI)
+	answer.Version = b.version()
+	return answer, nil
 }
 
 // get returns once all that the read has set off is over.
 func (b *bench) get(path string) (body string, isNear bool) {
 	req := &exchange.Request{Method: http.MethodGet, URI: path, Header: headerOf("Cookie", "s=ann")}
-	answer := testkit.Must(b.server.Serve(b.Context(), req, 1, b.askPrimary))
+	answer := testkit.Must(b.server.Serve(b.Context(), req, b.version(), b.askPrimary))
 	defer answer.Close()
 	time.Sleep(3 * time.Second)
 	synctest.Wait()
@@ -179,25 +191,76 @@ func TestReadsThatRunAtOnceAreAllAnswered(t *testing.T) {
 	})
 }
 
-// These are why `init` does not write `readers: auto`.
+// bypass makes a read that does not pass the copy.
+func (b *bench) bypass(path string) {
+	req := &exchange.Request{Method: http.MethodGet, URI: path, Header: headerOf("Cookie", "s=ann")}
+	amend := func(context.Context, func(*volume.View) error) (id.Version, error) {
+		b.writes.Add(1)
+		return b.version(), nil
+	}
+	answer := testkit.Must(b.server.RecordLogout(b.Context(), req, b.primary.serve(path), amend))
+	if answer.Version != b.version() {
+		b.Fatalf("%s has version %d, and its record %d", path, answer.Version, b.version())
+	}
+}
+
+func TestALogoutThatDoesNotPassTheCopyEndsItsAgreements(t *testing.T) {
+	for _, logout := range []string{"/leave", "/forget"} {
+		onBench(t, func(b *bench) {
+			b.learn("/me")
+			b.bypass(logout)
+			b.expectNoSecret("/me")
+		})
+	}
+}
+
+func TestTheClientGetsAMessageThatItsSampleTook(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.learn("/inbox")
+		b.primary.inbox = "hello"
+		var got string
+		for range 3 { // The second comes while the first is on its way to the primary.
+			req := &exchange.Request{Method: http.MethodGet, URI: "/inbox", Header: headerOf("Cookie", "s=ann")}
+			answer := testkit.Must(b.server.Serve(b.Context(), req, 1, b.askPrimary))
+			got += string(testkit.Must(answer.Body.Bytes()))
+			answer.Close()
+		}
+		if got != "hello" {
+			b.Errorf("the client got %q", got)
+		}
+	})
+}
+
+func TestThePrimaryRunsEachReadOnceAndNoOther(t *testing.T) {
+	onBench(t, func(b *bench) {
+		const rounds = 5
+		for range rounds {
+			b.get("/me")
+			if token, _ := b.get("/form"); token != b.primary.latest {
+				b.Errorf("the client got %q, and the primary accepts only %q", token, b.primary.latest)
+			}
+		}
+		if b.primary.reads != 2*rounds {
+			b.Errorf("the primary ran %d reads of %d", b.primary.reads, 2*rounds)
+		}
+	})
+}
+
+// These are why `init` does not write `readers: auto`. Each takes a trip to the primary to rule out.
 func TestAReadMayChangeTheAppsMemory(t *testing.T) {
 	for name, test := range map[string]func(*bench){
-		"logout": func(b *bench) {
+		"a logout that looks like any page": func(b *bench) {
 			b.learn("/me")
-			b.primary.serve("/leave") // It does not pass this copy.
+			b.bypass("/bye")
 			b.expectNoSecret("/me")
 		},
-		"message": func(b *bench) {
+		"a message before a write": func(b *bench) {
 			b.learn("/inbox")
 			b.primary.inbox = "hello"
 			first, _ := b.get("/inbox")
+			b.writes.Add(1)
 			if second, _ := b.get("/inbox"); first+second != "hello" {
 				b.Error("the client got no message, since a sample took it")
-			}
-		},
-		"token": func(b *bench) {
-			if token, _ := b.get("/form"); token != b.primary.latest {
-				b.Errorf("the client got %q, and the primary accepts only %q", token, b.primary.latest)
 			}
 		},
 	} {

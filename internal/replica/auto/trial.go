@@ -25,8 +25,6 @@ const (
 	// maxReplyBytes bounds the decoded body of an answer that is compared. One of over maxTextBytes is kept only as a
 	// digest, and so agrees only if it is the same.
 	maxReplyBytes, maxTextBytes = 16 << 20, 256 << 10
-	// maxSpareBytes bounds an answer that is kept.
-	maxSpareBytes = 128 << 10
 )
 
 // A trial is a reader's answer, and the same in the learner's terms. Only its header outlives Close.
@@ -107,7 +105,7 @@ func replyOf(a *exchange.Answer, began time.Time) (r reply, ok bool) {
 	}
 	r.bodySum, r.bodyBytes = [sha256.Size]byte(hash.Sum(nil)), kept+rest
 
-	// A cookie outlasts the page, so one that differs is never taken for noise.
+	// A cookie outlasts the page, so a time in one is never taken for a clock.
 	var fixed wire.Writer
 	fixed.Text(strconv.Itoa(a.Status))
 	for _, cookie := range a.Header["Set-Cookie"] {
@@ -137,22 +135,4 @@ func decoded(a *exchange.Answer) (io.Reader, error) {
 		return a.Body.NewReader(), nil
 	}
 	return gzip.NewReader(a.Body.NewReader())
-}
-
-// A spare is an answer of the primary's that no client has had.
-type spare struct {
-	header http.Header
-	body   []byte
-}
-
-// spareOf returns nil for an answer that is too large.
-func spareOf(a *exchange.Answer) *spare {
-	if a.Body.Len()+exchange.HeadMemoryBytes(a.Header, 0) > maxSpareBytes {
-		return nil
-	}
-	body, err := a.Body.Bytes()
-	if err != nil {
-		return nil
-	}
-	return &spare{a.Header.Clone(), bytes.Clone(body)}
 }

@@ -19,7 +19,7 @@ func (s *Server) Watch(ctx context.Context, req *exchange.Request, primary Prima
 	asked, began := s.moment(), time.Now()
 	j.read.Seen = req.Need.MinVersion
 	s.mu.Lock()
-	couldServe := j.of.learner.CouldServe(asked, j.read)
+	couldServe := j.of.learner.Expects(asked, j.read)
 	isWorthTrying := s.comparisons <= maxWatched && j.of.learner.Resting(asked, j.read) == agreement.Near
 	s.mu.Unlock()
 

@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 // relayWait is how long a primary that is starting may hold a read that a copy has passed on.
@@ -49,13 +50,24 @@ func (r *run) askPrimary(ctx context.Context, req *exchange.Request) (*exchange.
 func (v *view) serveInPrimary(
 	ctx context.Context, p *primary.Primary, req *exchange.Request, w *waiver,
 ) (*exchange.Answer, error) {
-	isWatched := exchange.AsksIfCopyCanServe.In(req.Header) && !exchange.SkipsReader.In(req.Header)
-	if req.Write || !isWatched || !v.hasAutoReaders() {
+	if req.Write || !v.hasAutoReaders() {
 		return p.ServeWaiving(ctx, req, w.waives)
 	}
-	return v.store.Auto.Watch(ctx, req, func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-		return p.ServeWaiving(ctx, req, w.waives)
-	})
+	amend := func(ctx context.Context, edit func(*volume.View) error) (id.Version, error) {
+		err := p.Amend(ctx, edit)
+		return v.store.Version(), err
+	}
+	read := func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer, err := p.ServeWaiving(ctx, req, w.waives)
+		if err != nil {
+			return nil, err
+		}
+		return v.store.Auto.RecordLogout(ctx, req, answer, amend)
+	}
+	if exchange.AsksIfCopyCanServe.In(req.Header) && !exchange.SkipsReader.In(req.Header) {
+		return v.store.Auto.Watch(ctx, req, read)
+	}
+	return read(ctx, req)
 }
 
 // describeRoutes adds what the copy has learned. Its reader's own counts include the reads that were only compared.

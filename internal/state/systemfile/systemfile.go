@@ -20,6 +20,7 @@ var (
 	Jobs      = declare("jobs")
 	Alarm     = declare("alarm") // which only a volume of 0.4.0 has
 	Leftovers = declare("leftovers")
+	Logout    = declare("logout") // which only `readers: auto` writes
 	SlowStart = declare("slow-start")
 
 	// DeployJobs says what has been done to the app's data, and so goes wherever that does.

@@ -96,6 +96,12 @@ func handleLogins() {
 		defer mu.Unlock()
 		loggedOut[r.Header.Get("Authorization")] = true
 	})
+	http.HandleFunc("GET /logout", func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		loggedOut[r.Header.Get("Authorization")] = true
+		http.Redirect(w, r, "/home", http.StatusFound)
+	})
 	handle("GET /me", func(r *http.Request) (int, string) { return allowIf(userOf(r) != "", userOf(r)) })
 	handle("GET /home", func(r *http.Request) (int, string) { return http.StatusOK, "hello " + userOf(r) })
 	handle("GET /form", func(*http.Request) (int, string) {

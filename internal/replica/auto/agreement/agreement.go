@@ -5,13 +5,12 @@
 // Its reply is used only if it is a success, the read changed no file, and one of these holds:
 //
 //  1. It is what the primary last replied to this caller for this resource, apart from the time of day.
-//  2. It differs from that only in words that differ at every request, such as a form's token. Only the primary can
-//     make one that the primary is sure to accept, so the caller gets a spare: a reply of the primary's, used once.
-//  3. It is what the primary last replied to anybody, and is public.
+//  2. It is what the primary last replied to anybody, and is public.
 //
-// Under the first two, the primary's reply must have come after every write request that the caller's token covers.
-// So what a write has changed in the app's memory, as a logout may, is never missed. What a read has changed there can
-// be. No resource speaks for another, since any one may depend on that memory.
+// Under the first, the primary's reply must have come after every write request that the caller's token covers, so
+// what a write has changed in the app's memory is never missed. No resource speaks for another, since any one may
+// depend on that memory. The primary still runs each such read, once and in turn. If its reply then differs, the caller
+// is owed that one, and gets it at its next read. No read is made that a caller has not asked for.
 //
 // A [Learner] does no I/O, reads no clock, starts no goroutine and is not safe for concurrent use. Its size is bounded.
 package agreement
@@ -25,15 +24,15 @@ import (
 const (
 	// An agreement lasts for quietTrust, or for busyTrust once anybody's write has committed since.
 	quietTrust, busyTrust = 10 * time.Minute, 30 * time.Second
-	// spareLife bounds the age of the tokens and times in a spare.
-	spareLife = time.Minute
-	// sampleGap is the least time between two samples of one resource, if nothing calls for more.
+	// debtLife bounds the age of a reply that is owed.
+	debtLife = time.Minute
+	// sampleGap is the least time between two samples of a public resource.
 	sampleGap = time.Second
 	// After patience comparisons in vain, a resource is left to the primary for a time that doubles up to maxRest.
 	patience, maxRest = 3, time.Minute
 
 	// These bound one generation of each table.
-	maxRecords, maxOutruns, maxSpares = 4096, 512, 32
+	maxRecords, maxOutruns, maxDebts = 4096, 512, 128
 )
 
 // Reason says why a read is left to the primary.
@@ -44,7 +43,6 @@ const (
 	Near         Reason = ""
 	Unproven     Reason = "unproven"
 	Differs      Reason = "differs"
-	Varies       Reason = "varies"
 	ChangesFiles Reason = "changes-files"
 	NotSuccess   Reason = "not-success"
 )
@@ -78,10 +76,9 @@ type Trial struct {
 }
 
 // Verdict says what to do with a trial.
-type Verdict[Spare any] struct {
+type Verdict struct {
+	// The rest is for [Near].
 	Reason Reason
-	// The rest is for [Near]. If Spare is not nil, the client gets that.
-	Spare *Spare
 	// Version covers what the reply shows.
 	Version id.Version
 	// Sample asks for the read to be run at the primary too, and compared.
@@ -113,24 +110,21 @@ func (e evidence) holds(m Moment, r Read) bool {
 type record struct {
 	evidence
 	exact, masked Key
-	noise         noise
-	// isRestless says that a reader has given two different replies with no change to its files between them.
-	isRestless bool
 	// mayLogOut is that of the reply.
 	mayLogOut bool
 	// shown is the first version at which the primary gave that reply.
 	shown id.Version
-	// trouble is what was wrong with the reader's reply beside it. That was started on readerBase.
-	trouble    Reason
-	readerBase id.Version
+	// trouble is what was wrong with the reader's reply beside it.
+	trouble Reason
 
-	sampledAt, restUntil time.Duration
-	failures             int
+	restUntil time.Duration
+	failures  int
 }
 
-type spare[Spare any] struct {
-	reply *Spare
-	at    time.Duration
+// A debt is a reply of the primary's that its caller has not had.
+type debt[Answer any] struct {
+	evidence
+	answer *Answer
 }
 
 // standing is what holds for all of a caller's records. If it has been forgotten, none of them holds.
@@ -153,9 +147,9 @@ type public struct {
 type pair struct{ caller, what Key }
 
 // Learner is what one copy has learned under one release. The zero value has learned nothing.
-type Learner[Spare any] struct {
+type Learner[Answer any] struct {
 	records table[pair, record]
-	spares  table[pair, spare[Spare]]
+	debts   table[pair, debt[Answer]]
 	callers table[Key, standing]
 	publics table[Key, public]
 	// outruns has when each caller last had a resource that keeps going to the primary.
@@ -163,20 +157,20 @@ type Learner[Spare any] struct {
 }
 
 // recordOf returns nil unless there is one that holds.
-func (l *Learner[Spare]) recordOf(m Moment, r Read) *record {
+func (l *Learner[Answer]) recordOf(m Moment, r Read) *record {
 	if rec := l.records.get(pair{r.Caller, r.Resource}); rec != nil && l.holds(rec.evidence, m, r) {
 		return rec
 	}
 	return nil
 }
 
-func (l *Learner[Spare]) holds(e evidence, m Moment, r Read) bool {
+func (l *Learner[Answer]) holds(e evidence, m Moment, r Read) bool {
 	caller := l.callers.get(r.Caller)
 	return e.holds(m, r) && caller != nil && e.at >= caller.since
 }
 
 // Resting returns why a read is not worth a trial for now, or [Near] if it is.
-func (l *Learner[Spare]) Resting(m Moment, r Read) Reason {
+func (l *Learner[Answer]) Resting(m Moment, r Read) Reason {
 	if rec := l.records.get(pair{r.Caller, r.Resource}); rec != nil && m.Now < rec.restUntil {
 		return rec.trouble
 	}
@@ -184,32 +178,32 @@ func (l *Learner[Spare]) Resting(m Moment, r Read) Reason {
 }
 
 // IsWorthWaiting reports whether a caller gains by waiting for a slow trial, so that its token stays the reader's.
-func (l *Learner[Spare]) IsWorthWaiting(m Moment, r Read) bool {
+func (l *Learner[Answer]) IsWorthWaiting(m Moment, r Read) bool {
 	at := l.outruns.get(r.Caller)
 	return at == nil || m.Now-*at > 2*maxRest
 }
 
 // Expects reports whether a trial of the read is likely to be used.
-func (l *Learner[Spare]) Expects(m Moment, r Read) bool {
+func (l *Learner[Answer]) Expects(m Moment, r Read) bool {
 	if rec := l.recordOf(m, r); rec != nil {
-		return rec.trouble == Near && (len(rec.noise) == 0 || l.hasSpare(m, r))
+		return rec.trouble == Near
 	}
 	return l.publicOf(m, r) != nil
 }
 
-// CouldServe is [Learner.Expects] where no spares are fetched, though they could be.
-func (l *Learner[Spare]) CouldServe(m Moment, r Read) bool {
-	rec := l.recordOf(m, r)
-	couldHaveSpare := rec != nil && (rec.trouble == Near || rec.trouble == Varies) && m.Now-rec.at < spareLife
-	return couldHaveSpare || l.Expects(m, r)
+// Collect returns the reply that a caller is owed for a resource, once, or nil.
+// No reader has vouched for it, so it must be sure to show all that the token covers.
+func (l *Learner[Answer]) Collect(m Moment, r Read) *Answer {
+	key := pair{r.Caller, r.Resource}
+	d := l.debts.get(key)
+	l.debts.remove(key)
+	if d == nil || d.covers < r.Seen || m.Now-d.at >= debtLife || !l.holds(d.evidence, m, r) {
+		return nil
+	}
+	return d.answer
 }
 
-func (l *Learner[Spare]) hasSpare(m Moment, r Read) bool {
-	s := l.spares.get(pair{r.Caller, r.Resource})
-	return s != nil && m.Now-s.at < spareLife
-}
-
-func (l *Learner[Spare]) publicOf(m Moment, r Read) *public {
+func (l *Learner[Answer]) publicOf(m Moment, r Read) *public {
 	p, caller := l.publics.get(r.Resource), l.callers.get(r.Caller)
 	if p == nil || m.Now >= p.until || p.forStrangers && !r.IsStranger || caller != nil && caller.isShutOut {
 		return nil
@@ -217,44 +211,37 @@ func (l *Learner[Spare]) publicOf(m Moment, r Read) *public {
 	return p
 }
 
-// Judge decides on a trial. It uses up any spare that it returns.
-func (l *Learner[Spare]) Judge(m Moment, r Read, t *Trial) Verdict[Spare] {
+// Judge decides on a trial.
+func (l *Learner[Answer]) Judge(m Moment, r Read, t *Trial) Verdict {
 	switch {
-	case !t.isSuccess():
-		return Verdict[Spare]{Reason: NotSuccess}
+	case !t.isSuccess(), t.MayLogOut:
+		return Verdict{Reason: NotSuccess}
 	case t.Changed && !t.MadeOnly:
-		return Verdict[Spare]{Reason: ChangesFiles}
+		return Verdict{Reason: ChangesFiles}
 	}
 	exact := t.exact()
 	if rec := l.recordOf(m, r); rec != nil {
-		return l.judgeRepeat(m, r, t, exact, rec)
+		return judgeRepeat(t, exact, rec)
 	}
 	if p := l.publicOf(m, r); p != nil && p.exact == exact {
-		return Verdict[Spare]{Version: t.covering(p.shown), Sample: isDue(m, &p.sampledAt)}
+		return Verdict{Version: t.covering(p.shown), Sample: isDue(m, &p.sampledAt)}
 	}
-	return Verdict[Spare]{Reason: Unproven}
+	return Verdict{Reason: Unproven}
 }
 
-func (l *Learner[Spare]) judgeRepeat(m Moment, r Read, t *Trial, exact Key, rec *record) Verdict[Spare] {
-	verdict := Verdict[Spare]{Version: t.covering(rec.shown), Sample: true}
-	switch {
-	case rec.trouble == ChangesFiles:
+func judgeRepeat(t *Trial, exact Key, rec *record) Verdict {
+	verdict := Verdict{Version: t.covering(rec.shown), Sample: true}
+	if rec.trouble == ChangesFiles {
 		verdict.Reason = ChangesFiles
-	case exact == rec.exact && len(rec.noise) == 0:
-		verdict.Sample = t.Changed || t.Files != 0 || isDue(m, &rec.sampledAt)
-	case t.masked(rec.noise) != rec.masked:
+	} else if exact != rec.exact && !t.isAlike(rec.masked) {
 		verdict.Reason = Differs
-	case len(rec.noise) == 0 && t.Files == 0:
-	case t.Files != 0 && !rec.isRestless, !l.hasSpare(m, r):
-		// What looks like a clock may be a job's doing, at the reader and at the primary alike.
-		verdict.Reason = Varies
-	default:
-		key := pair{r.Caller, r.Resource}
-		verdict.Spare = l.spares.get(key).reply
-		l.spares.remove(key)
 	}
 	return verdict
 }
+
+// isAlike reports whether the reply differs from another only in its clock. At a reader that has changed its files,
+// what looks like a clock may be a job's doing.
+func (t *Trial) isAlike(masked Key) bool { return t.Files == 0 && t.masked() == masked }
 
 // covering returns the version that covers a reply which the primary has given since that version. A reader that has
 // changed its files may have come to that reply by doing what the primary did later.

@@ -7,7 +7,7 @@ import (
 )
 
 // Comparison is a read that has run at both the reader and the primary.
-type Comparison[Spare any] struct {
+type Comparison[Answer any] struct {
 	// Asked is the moment just before the primary was asked.
 	Asked Moment
 	Read  Read
@@ -16,8 +16,8 @@ type Comparison[Spare any] struct {
 	// Primary is that one's reply, and Version covers it.
 	Primary *Reply
 	Version id.Version
-	// Spare is that reply again, if no client gets it.
-	Spare *Spare
+	// Unseen is that reply again, if the client was given the reader's.
+	Unseen *Answer
 }
 
 // Lesson is what a comparison has shown.
@@ -29,26 +29,20 @@ type Lesson struct {
 	Version id.Version
 	// IsExact says that the two replies were the same.
 	IsExact bool
-	// Probe asks for a call of [Learner.Probed], and WantsSpare for another comparison, which has a spare.
-	Probe, WantsSpare bool
 }
 
 // Learn takes in a comparison. Unless it has been overtaken by a later one, that replaces all that was known of
 // the caller and the resource.
-func (l *Learner[Spare]) Learn(c Comparison[Spare]) Lesson {
+func (l *Learner[Answer]) Learn(c Comparison[Answer]) Lesson {
 	key, t := pair{c.Read.Caller, c.Read.Resource}, c.Trial
 	rec := l.records.use(key, maxRecords)
 	if rec.isSet && c.Asked.Now < rec.at {
 		return Lesson{Trouble: rec.trouble, Version: c.Version}
 	}
-	exact, masked := c.Primary.exact(), c.Primary.masked(rec.noise)
+	exact, masked := c.Primary.exact(), c.Primary.masked()
 	lesson := Lesson{Version: c.Version, IsExact: exact == t.exact()}
-	agrees := lesson.IsExact || masked == t.masked(rec.noise)
-	if !agrees && t.Base != rec.readerBase { // The words may have moved.
-		rec.noise, masked = nil, c.Primary.masked(nil)
-	}
-	isSameAsLast := exact == rec.exact || masked == rec.masked && (t.Files == 0 || rec.isRestless)
-	if !isSameAsLast {
+	agrees := lesson.IsExact || t.isAlike(masked)
+	if isSameAsLast := exact == rec.exact || masked == rec.masked && t.Files == 0; !isSameAsLast {
 		rec.shown = c.Version
 	}
 	switch {
@@ -56,24 +50,17 @@ func (l *Learner[Spare]) Learn(c Comparison[Spare]) Lesson {
 		lesson.Trouble = ChangesFiles
 	case !agrees:
 		lesson.Trouble = Differs
-		_, lesson.Probe = noiseBetween(&t.Reply, c.Primary, rec.noise)
-	case !t.isSuccess():
+	case !t.isSuccess(), t.MayLogOut:
 		lesson.Trouble, lesson.Version = NotSuccess, min(c.Version, t.covering(rec.shown))
 	default:
 		lesson.Version = min(c.Version, t.covering(rec.shown))
 	}
 	wasServed, isNewDifference := rec.isSet && rec.trouble == Near, lesson.Trouble == Differs && rec.trouble != Differs
 	rec.evidence = evidence{true, c.Asked.Now, min(max(c.Asked.Committed, c.Read.Seen), c.Version)}
-	rec.exact, rec.masked, rec.trouble, rec.sampledAt = exact, masked, lesson.Trouble, c.Asked.Now
-	rec.readerBase, rec.mayLogOut = t.Base, c.Primary.MayLogOut
-
-	l.spares.remove(key)
-	needsSpare := lesson.Trouble == Near && (len(rec.noise) > 0 || !lesson.IsExact && t.Files != 0)
-	if needsSpare && c.Spare != nil {
-		*l.spares.use(key, maxSpares) = spare[Spare]{c.Spare, c.Asked.Now}
+	rec.exact, rec.masked, rec.trouble, rec.mayLogOut = exact, masked, lesson.Trouble, c.Primary.MayLogOut
+	if !agrees && c.Unseen != nil {
+		*l.debts.use(key, maxDebts) = debt[Answer]{rec.evidence, c.Unseen}
 	}
-	lesson.WantsSpare = needsSpare && c.Spare == nil
-	lesson.Probe = lesson.Probe || needsSpare && !rec.isRestless
 	if p := l.publics.get(c.Read.Resource); p != nil && (p.exact != exact || t.Changed) {
 		l.publics.remove(c.Read.Resource)
 	}
@@ -91,7 +78,7 @@ func (l *Learner[Spare]) Learn(c Comparison[Spare]) Lesson {
 }
 
 // standingOf gives a caller that it does not know no credit for what was asked before that time.
-func (l *Learner[Spare]) standingOf(caller Key, now time.Duration) *standing {
+func (l *Learner[Answer]) standingOf(caller Key, now time.Duration) *standing {
 	isKnown := l.callers.get(caller) != nil
 	s := l.callers.use(caller, maxRecords)
 	if !isKnown {
@@ -102,7 +89,7 @@ func (l *Learner[Spare]) standingOf(caller Key, now time.Duration) *standing {
 
 // MayHaveLoggedOut ends a caller's agreements, because the primary has just given it a reply with
 // [Reply.MayLogOut]. The same read again, with no write between, is no news.
-func (l *Learner[Spare]) MayHaveLoggedOut(m Moment, r Read) {
+func (l *Learner[Answer]) MayHaveLoggedOut(m Moment, r Read) {
 	if rec := l.records.get(pair{r.Caller, r.Resource}); rec == nil || !rec.mayLogOut || !rec.holds(m, r) {
 		l.standingOf(r.Caller, m.Now).since = m.Now
 	}
@@ -120,41 +107,14 @@ func (rec *record) noteOutcome(now time.Duration, mayBeBehind bool) {
 	}
 }
 
-// isBeside reports whether a later trial, which may be nil, met the same files.
-func (t *Trial) isBeside(later *Trial) bool {
-	return later != nil && later.Base == t.Base && later.Files == t.Files && !later.Changed
-}
-
-// Probed takes two more trials of a comparison's read, which show the words that differ at every request.
-// The second may be nil.
-func (l *Learner[Spare]) Probed(c Comparison[Spare], first, again *Trial) (wantsSpare bool) {
-	rec := l.records.get(pair{c.Read.Caller, c.Read.Resource})
-	if rec == nil || !first.isBeside(again) {
-		return false
-	}
-	rec.isRestless = rec.isRestless || again.exact() != first.exact()
-	if rec.trouble != Differs || rec.readerBase != c.Trial.Base {
-		return rec.trouble == Near && rec.isRestless && first.Files != 0
-	}
-	places, isAlike := noiseBetween(&first.Reply, &again.Reply, rec.noise)
-	if !isAlike || len(places) == 0 || c.Primary.masked(places) != c.Trial.masked(places) {
-		return false
-	}
-	rec.noise, rec.masked, rec.trouble, rec.failures, rec.restUntil = places, Key{}, Varies, 0, 0
-	if rec.at == c.Asked.Now { // Otherwise the record is of a later reply, which is no longer at hand.
-		rec.masked = c.Primary.masked(places)
-	}
-	return c.Primary.isSuccess()
-}
-
 // IsPublic reports whether [Learner.Publish] would tell nothing new.
-func (l *Learner[Spare]) IsPublic(c Comparison[Spare]) bool {
+func (l *Learner[Answer]) IsPublic(c Comparison[Answer]) bool {
 	p := l.publics.get(c.Read.Resource)
 	return p != nil && c.Asked.Now+quietTrust/2 < p.until
 }
 
 // Publish notes that the reply of an exact comparison is the same for everybody, or for all strangers, for so long.
-func (l *Learner[Spare]) Publish(c Comparison[Spare], lifetime time.Duration, forStrangers bool) {
+func (l *Learner[Answer]) Publish(c Comparison[Answer], lifetime time.Duration, forStrangers bool) {
 	p, exact, shown := l.publics.use(c.Read.Resource, maxRecords), c.Primary.exact(), c.Version
 	if p.exact == exact {
 		shown = min(shown, p.shown)

@@ -60,10 +60,17 @@ func (a *modelApp) serve(now time.Duration, caller, path string) *Reply {
 	return &Reply{Status: status, Fixed: Key{byte(status)}, Text: []byte(text), From: at, To: at}
 }
 
+type modelAnswer struct {
+	*Reply
+	version id.Version
+}
+
+type comparison = Comparison[modelAnswer]
+
 type model struct {
 	*testing.T
 	random  *rand.Rand
-	learner Learner[Reply]
+	learner Learner[modelAnswer]
 	moment  Moment
 
 	primary, reader *modelApp
@@ -102,22 +109,15 @@ func (m *model) try(caller, path string) *Trial {
 }
 
 // compare asks the primary now, and learns from that at once or some steps later.
-func (m *model) compare(caller, path string, read Read, t *Trial, isSample bool) (c Comparison[Reply], lesson Lesson) {
-	c = Comparison[Reply]{Asked: m.moment, Read: read, Trial: t, Primary: m.primary.serve(m.moment.Now, caller, path)}
+func (m *model) compare(caller, path string, read Read, t *Trial, isSample bool) (c comparison, lesson Lesson) {
+	c = comparison{Asked: m.moment, Read: read, Trial: t, Primary: m.primary.serve(m.moment.Now, caller, path)}
 	if path == "/knock" || m.random.IntN(20) == 0 { // a side effect
 		m.commit(false)
 	}
 	c.Version = m.moment.Committed
-	learn := func() {
-		if lesson = m.learner.Learn(c); lesson.Probe {
-			lesson.WantsSpare = m.learner.Probed(c, m.try(caller, path), m.try(caller, path))
-		}
-		if lesson.WantsSpare && !isSample {
-			m.later = append(m.later, func() { m.compare(caller, path, read, t, true) })
-		}
-	}
+	learn := func() { lesson = m.learner.Learn(c) }
 	if isSample {
-		c.Spare = c.Primary
+		c.Unseen = &modelAnswer{c.Primary, c.Version}
 		m.later = append(m.later, learn)
 	} else {
 		learn()
@@ -134,6 +134,12 @@ func (m *model) read(caller, path string) {
 		Caller: KeyOf([]byte(caller)), Resource: KeyOf([]byte(path)),
 		IsStranger: caller == "", Seen: m.tokens[caller],
 	}
+	if owed := m.learner.Collect(m.moment, read); owed != nil {
+		m.near["owed"]++
+		m.judge(caller, path, owed.Reply, true)
+		m.tokens[caller] = max(m.tokens[caller], owed.version)
+		return
+	}
 	t := m.try(caller, path)
 	verdict := m.learner.Judge(m.moment, read, t)
 	reply, version := &t.Reply, verdict.Version
@@ -145,9 +151,6 @@ func (m *model) read(caller, path string) {
 		m.Fatal("a read that changes data was answered by the reader")
 	default:
 		m.near[route]++
-		if verdict.Spare != nil {
-			reply = verdict.Spare
-		}
 		if verdict.Sample {
 			m.later = append(m.later, func() { m.compare(caller, path, read, t, true) })
 		}
@@ -225,10 +228,13 @@ func TestNoCallerGetsWhatThePrimaryWouldNotHaveSaid(t *testing.T) {
 			}
 		})
 	}
-	for _, route := range []string{"/doc/", "/home", "/form", "/clock"} {
+	for _, route := range []string{"/doc/", "/home", "/clock"} {
 		if near[route] < 1000 {
 			t.Errorf("%s was served nearby only %d times", route, near[route])
 		}
+	}
+	if near["owed"] < 50 {
+		t.Errorf("only %d replies were owed", near["owed"])
 	}
 }
 

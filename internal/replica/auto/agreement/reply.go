@@ -1,7 +1,6 @@
 package agreement
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"iter"
 	"net/http"
@@ -12,8 +11,6 @@ import (
 )
 
 const (
-	// A reply may have maxNoise words that differ at each request, of up to maxNoiseBytes each.
-	maxNoise, maxNoiseBytes = 64, 512
 	// clockSlack is how far from the time of its reply a time may be, and still be taken for the app's clock.
 	clockSlack = 2 * time.Second
 	// maxClockBytes is the longest word in which a time is looked for.
@@ -61,14 +58,14 @@ var endsWord = func() (table [256]bool) {
 }()
 
 // words yields the text in pieces, which are by turns a word and what lies between two. Either may be empty.
-func words(text []byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
+func words(text []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
 		for i, rest := 0, text; len(rest) > 0; i++ {
 			end, isGap := 0, i%2 == 1
 			for end < len(rest) && endsWord[rest[end]] == isGap {
 				end++
 			}
-			if !yield(i, rest[:end]) {
+			if !yield(rest[:end]) {
 				return
 			}
 			rest = rest[end:]
@@ -76,39 +73,10 @@ func words(text []byte) iter.Seq2[int, []byte] {
 	}
 }
 
-// noise lists, in order, the places of the words that differ from one request to the next.
-type noise []int
-
-// noiseBetween returns where two replies differ, beyond their clocks and what is known already.
-// It returns false if they differ in more than a few short words.
-func noiseBetween(a, b *Reply, known noise) (noise, bool) {
-	next, stop := iter.Pull2(words(b.Text))
-	defer stop()
-	found := slices.Clone(known)
-	for i, word := range words(a.Text) {
-		_, other, ok := next()
-		switch {
-		case !ok:
-			return nil, false
-		case bytes.Equal(word, other), slices.Contains(found, i):
-		case i%2 == 1, max(len(word), len(other)) > maxNoiseBytes, len(found) == maxNoise:
-			return nil, false
-		case !bytes.Equal(a.withoutClock(word), b.withoutClock(other)):
-			found = append(found, i)
-		}
-	}
-	slices.Sort(found)
-	_, _, isLonger := next()
-	return found, !isLonger && a.Fixed == b.Fixed
-}
-
-// masked is equal for two replies that differ only in their clocks and in that noise.
-func (r *Reply) masked(places noise) Key {
+// masked is equal for two replies that differ only in their clocks.
+func (r *Reply) masked() Key {
 	text := append(make([]byte, 0, len(r.Fixed)+len(r.Text)), r.Fixed[:]...)
-	for i, word := range words(r.Text) {
-		if len(places) > 0 && places[0] == i {
-			places, word = places[1:], []byte{0}
-		}
+	for word := range words(r.Text) {
 		text = append(text, r.withoutClock(word)...)
 	}
 	return KeyOf(text)

@@ -21,21 +21,8 @@ func TestOnlyThePresentTimeIsTakenForAClock(t *testing.T) {
 		{`views: 5`, `views: 6`}:                                   false,
 	} {
 		first, later := replyAt(texts[0], noon), replyAt(texts[1], noon.Add(10*time.Second))
-		if got := first.masked(nil) == later.masked(nil); got != want {
+		if got := first.masked() == later.masked(); got != want {
 			t.Errorf("%q agree: %v", texts, got)
 		}
 	}
-}
-
-func FuzzNoise(f *testing.F) {
-	f.Add(`<input value="abc">12:00:30`, `<input value="x/y+z=">12:00:31`)
-	f.Add(`a b`, `a b c`)
-	f.Add(`a,b`, `a;b`)
-	f.Fuzz(func(t *testing.T, one, other string) {
-		a, b := replyAt(one, noon), replyAt(other, noon)
-		places, isAlike := noiseBetween(a, b, nil)
-		if isAlike && (a.masked(places) != b.masked(places) || len(places) > maxNoise) {
-			t.Errorf("%q and %q differ beyond the words %v", one, other, places)
-		}
-	})
 }
