@@ -43,6 +43,25 @@ func TestOneVisitorRestartsASlowAppOnlyByStaying(t *testing.T) {
 	}
 }
 
+func TestAReaderOfPagesEarnsAShortRestartSoonerThanALongOne(t *testing.T) {
+	page := map[id.Site]placement.Demand{"b1": {PrimaryReads: 10}}
+	for start, want := range map[time.Duration]struct{ least, most int }{
+		3 * time.Second: {2, 10}, 8 * time.Second: {15, 100},
+	} {
+		w := newWorld(t, "a1", "b1", "b2")
+		w.MaxCopies, w.Start = 3, start
+		pages := 0
+		for step := (placement.Step{}); step.Kind != placement.Move && pages <= want.most; pages++ {
+			if step, _ = w.run(page, time.Second); step.Kind != placement.Move {
+				step, _ = w.run(nil, 9*time.Second)
+			}
+		}
+		if pages < want.least || pages > want.most {
+			t.Errorf("an app that starts in %v moved after %d pages", start, pages)
+		}
+	}
+}
+
 func TestOneShortVisitIsNotFollowedByASlowAppsRestart(t *testing.T) {
 	w := newWorld(t, "a1", "b1")
 	w.MaxCopies, w.Start = 2, 30*time.Second

@@ -15,8 +15,9 @@ const (
 	// oneClient is the most waiting, in seconds each second, that a move can save a client
 	// who sends one request at a time.
 	oneClient = 1.0
-	// A smaller gain earns such a restart once it has added up to leastHardship seconds, beyond the move's price.
-	leastHardship = 300.0
+	// A smaller gain earns such a restart once it has added up to enough, beyond the move's price. That grows as the
+	// square of the restart, and is mostHardship seconds from longRestart on.
+	mostHardship, longRestart = 300.0, 30 * time.Second
 )
 
 // Restart is what has been measured of the app that a move would restart.
@@ -71,6 +72,12 @@ func (s *survey) whyTooFew(gain float64) string {
 	return ""
 }
 
+// hardship is the waiting that earns a restart for a few clients. They hardly notice a short one.
+func (r Restart) hardship() float64 {
+	share := min((r.Start+r.Stop).Seconds()/longRestart.Seconds(), 1)
+	return mostHardship * share * share
+}
+
 // noteHardship finds out whether the primary would move to the best site, if that had a copy.
 // If it would not, no copy may be made for the sake of that move.
 func (p *Planner) noteHardship(s *survey, present *model) {
@@ -81,7 +88,7 @@ func (p *Planner) noteHardship(s *survey, present *model) {
 		}
 	}
 	p.hardships = p.hardships.renew(s, gains, minTripSaving*present.total.trips())
-	enough := leastHardship + s.price(p.Memory.MoveCost, present.total.trips())
+	enough := s.hardship() + s.price(p.Memory.MoveCost, present.total.trips())
 	for _, w := range p.hardships {
 		s.hardshipLasts = s.hardshipLasts || w.saved >= enough
 	}
