@@ -72,12 +72,18 @@ func (i *Invitation) Accept(ctx context.Context) (io.ReadWriteCloser, error) {
 
 // Offer is [Mesh.Stream] for an invitation of that node's. A read gives [io.EOF] once the node has closed its end.
 func (m *Mesh) Offer(ctx context.Context, to id.Node, invitation uint64) (*Stream, error) {
-	return m.NumberedStream(ctx, to, offerMethod, invitation)
+	return m.numberedStream(ctx, to, offerMethod, invitation, (*session).readyLane)
 }
 
 // NumberedStream is [Mesh.Stream] for a handler that begins with [ReadNumber].
 func (m *Mesh) NumberedStream(ctx context.Context, to id.Node, method string, number uint64) (*Stream, error) {
-	stream, err := m.Stream(ctx, to, method)
+	return m.numberedStream(ctx, to, method, number, (*session).bulkLane)
+}
+
+func (m *Mesh) numberedStream(
+	ctx context.Context, to id.Node, method string, number uint64, choose laneChoice,
+) (*Stream, error) {
+	stream, err := m.stream(ctx, to, method, choose)
 	if err != nil {
 		return nil, err
 	}

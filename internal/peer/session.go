@@ -113,12 +113,19 @@ func (s *session) callLane(requestBytes int) *dialing {
 	return s.smallCallLane()
 }
 
-func (s *session) bulkLane() (d *dialing, release func())   { return s.useLane(s.bulk[:]) }
-func (s *session) promptLane() (d *dialing, release func()) { return s.useLane(s.prompt[:]) }
+func (s *session) bulkLane() (d *dialing, release func())   { return s.useLane(s.bulk[:], false) }
+func (s *session) promptLane() (d *dialing, release func()) { return s.useLane(s.prompt[:], false) }
+
+// readyLane is for bulk that a client awaits. To dial would take three round trips, so it shares a lane meanwhile.
+func (s *session) readyLane() (d *dialing, release func()) { return s.useLane(s.bulk[:], true) }
+
+func (l *lane) isReady() bool {
+	return l.dialing != nil && notify.Closed(l.dialing.done) && !l.dialing.failed()
+}
 
 // useLane returns the lane with the fewest users, and counts one more until
 // release is called.
-func (s *session) useLane(lanes []lane) (d *dialing, release func()) {
+func (s *session) useLane(lanes []lane, prefersReady bool) (d *dialing, release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	best := &lanes[0]
@@ -127,8 +134,14 @@ func (s *session) useLane(lanes []lane) (d *dialing, release func()) {
 			best = &lanes[i]
 		}
 	}
+	s.connect(best, s.openLink)
+	for i := range lanes {
+		if prefersReady && lanes[i].isReady() && (!best.isReady() || lanes[i].users < best.users) {
+			best = &lanes[i]
+		}
+	}
 	best.users++
-	return s.connect(best, s.openLink), func() {
+	return best.dialing, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		best.users--
