@@ -32,10 +32,8 @@ import (
 var (
 	loadSeconds = flag.Int("load-seconds", 10, "for how long each load of BenchmarkDatabases runs")
 	nodeCores   = flag.Int("node-cores", 0, "how many cores each node of BenchmarkDatabases may use, or 0 for all")
+	quorumRTT   = flag.Duration("quorum-rtt", 10*time.Millisecond, "the round trip to a quorum, or a database's standby")
 )
-
-// quorumRTT is the round trip to the nearest quorum, and to a database's own standby.
-const quorumRTT = 10 * time.Millisecond
 
 // contender is one way to replicate a database. Its clients are at the primary's site.
 type contender struct {
@@ -69,7 +67,7 @@ func BenchmarkDatabases(b *testing.B) {
 const postgresSettings = "-c shared_buffers=512MB -c max_connections=300"
 
 func deployDatabase(b *testing.B, name, hold string) contender {
-	topology := rig.Sites(quorumRTT, "london", "paris", "zurich")
+	topology := rig.Sites(*quorumRTT, "london", "paris", "zurich")
 	for i := range topology.Sites {
 		topology.Sites[i].Cores, topology.Sites[i].Disk = *nodeCores, "8GiB"
 	}
@@ -93,7 +91,7 @@ func startPair(c *rig.Cluster, user, primary, standby string) contender {
 			{Name: "primary", Site: "london", IP: netip.MustParseAddr("127.0.0.2")},
 			{Name: "standby", Site: "paris", IP: netip.MustParseAddr("127.0.0.1")},
 		},
-		Delay: func(string, string) time.Duration { return quorumRTT / 2 },
+		Delay: func(string, string) time.Duration { return *quorumRTT / 2 },
 	}))
 	c.T.Cleanup(network.Close)
 	addresses := []string{controltest.FreeAddr(c.T), controltest.FreeAddr(c.T)}
