@@ -32,8 +32,8 @@ image: %s
 `
 
 // readsText is in every draft that has a port for HTTP. Automatic readers save a far client a trip for each read
-// that it repeats. They are off because no comparison shows what a read does to the app's memory, and are for a tenant who
-// knows that it does nothing: see journal/automatic-readers.md.
+// that it repeats. They are off because no comparison shows what a read does to the app's memory, and are for a tenant
+// who knows that it does nothing: see journal/automatic-readers.md.
 const readsText = `
 consistency: session # each client sees its own writes at once, and those of others soon
 # readers: auto # serves reads nearby; only if no GET changes the app's memory, as a logout may

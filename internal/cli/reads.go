@@ -60,8 +60,8 @@ func describeReads(service status.Service) (lines []string) {
 		}
 	}
 	if service.Readers == spec.ReadersNone {
-		cause(atPrimary, "the spec asks for no `readers`; `driftwell check` says which the app can have")
-		return lines
+		cause(atPrimary, "the spec asks for no `readers`, so the primary serves every route")
+		return append(lines, "`driftwell plan` says why it is not nearer, and `driftwell check` which readers may do")
 	}
 	if service.Readers == spec.ReadersAuto { // Each route has its own cause.
 		lines[0] = fmt.Sprintf("readers answered %d; the primary's app ran %d, samples included", byReaders, atPrimary)

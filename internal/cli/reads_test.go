@@ -16,7 +16,9 @@ func TestStatusCountsTheReadsThatNoReaderWasOffered(t *testing.T) {
 		members []status.MemberStatus
 		want    []string
 	}{
-		spec.ReadersNone: {[]status.MemberStatus{primary}, []string{"readers answered 0.0% of 90", "90: the spec asks for no `readers`"}},
+		spec.ReadersNone: {[]status.MemberStatus{primary}, []string{
+			"readers answered 0.0% of 90", "90: the spec asks for no `readers`", "`driftwell plan` says why",
+		}},
 		spec.ReadersSnapshot: {[]status.MemberStatus{primary, backup}, []string{
 			"readers answered 10.0% of 100", "20: they were linearizable", "5: the reader showed an older", "1: from-a-later-version", "64: no reader was tried",
 		}},

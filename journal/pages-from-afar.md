@@ -1,0 +1,57 @@
+# Pages from afar
+
+**The problem.** With the spec that `init` writes, a logged-in page should load three times as fast from another continent as from one bare server.
+[Automatic readers](automatic-readers.md) were to do that, but [cannot be made safe](bugs/automatic-readers-trusted-too-much.md) for an app that nobody knows.
+Their figures also came from returning to one page, and a page that the caller has not seen always went to the primary.
+
+## Where a page's time goes
+
+From Tokyo to London, 220 ms, by `make bench-pages` with `-waterfalls`. These are the trips that a page waits for in turn.
+
+| Page | The page itself | Waves of files, empty cache | Calls that only the app can answer |
+|---|---|---|---|
+| Django's admin | 1 | 5 | 1, beside the first wave |
+| DokuWiki | 1 | 2 | 1, a hidden image that runs its indexer |
+| MediaWiki | 1 | 2 or 3 | |
+| PocketBase | 1 | 9 | 2, of which the first is a write |
+| Node-RED | 1 | 2 | About 10, each after the last |
+
+**The roofline.** A warm page is one trip and its calls. No cache can spare those, so while the primary is far, a warm page gains nothing.
+With an empty cache, the best is the page, one wave and the calls: 2.4 times as fast for Django, and less for the others.
+**So only a near primary can meet the target,** and it can at best match a bare server next door.
+
+## The planner
+
+The old benchmark pinned the primary to London, which hid how well the planner does for an app that starts quickly: Django's came after 11 s and four pages.
+An app that takes over 2 s had to cost its user five minutes of waiting first. That is now 300 s times the square of the restart's share of 30 s.
+
+In the planner's own model, with one visitor 150 ms away who opens a page every 10 s, the primary comes after so many pages:
+
+| The app starts in | 2 requests a page: before, now | 10 requests | 50 requests |
+|---|---|---|---|
+| 0.5 s | 10, 10 | 2, 2 | 2, 2 |
+| 3 s | never, **18** | 201, **6** | 39, **3** |
+| 8 s | never, **114** | 237, **53** | 77, **43** |
+
+"Never" is not within two hours. A service with an open stream still moves only for more than one client's waiting, since the planner does not know where a stream's client is.
+**The cost:** a move ends logins that the app keeps in memory, as MediaWiki's are, and now does so for more apps.
+
+## A page's files
+
+This is for a service whose primary has reason to stay away. The gateway's cache already shares what HTTP allows, but any write makes its entries too old for the next token, and a login is a write.
+
+| Design | Verdict |
+|---|---|
+| Share what equals a file of the image, until the next release | No. An upload or a setting can replace or close it. |
+| Share it while no write request has ended | No. A background job can too, and equal bytes for two callers prove nothing of a third. |
+| Check all of a page's entries on the back of the page's own request | Not built. It saves one more trip, but the gateway cannot see that the browser's cache is warm, so the app would serve every file for every page. |
+| **At a browser's first miss, make its next requests for it** | Built. It needs no proof that a file is the same for all, since nothing is shared. |
+| Also leave the token alone if a file has the bytes that it had before | Not built. It would help apps whose reads change files. But a file that changes and changes back would then break monotonic reads. |
+
+**What is proved:** the primary's app gave that response to a request with the same URL and fields, after all that the token covers had committed.
+**What is only observed:** that the browser will ask. So only responses that the app lets browsers keep are guessed, and wasted reads have a budget.
+
+The gateway keeps, for each file, the one that followed it. It needs no notion of a page, so it works for pages that it has never seen.
+
+**Wrong guess: that the cluster was never slower than a bare server.** Node-RED's large scripts took 895 ms in place of 223. Each chose the least used of eight connections for bulk, which had yet to be dialled.
+A response now shares one that is ready while the other is dialled.
