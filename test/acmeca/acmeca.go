@@ -20,7 +20,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/letsencrypt/pebble/v2/ca"
@@ -56,14 +55,25 @@ type Authority struct {
 	ServerRootsPath string
 	// Roots verify the certificates that it issues.
 	Roots *x509.CertPool
+	// Root is the one certificate in Roots.
+	Root *x509.Certificate
+	// Handler is that of the authority's server.
+	Handler http.Handler
 	// Issued counts them.
 	Issued atomic.Int64
 	// Revoked is how many of the first it wants renewed at once.
 	Revoked atomic.Int64
 }
 
+// Owner is the part of a test that an authority needs.
+type Owner interface {
+	Fatal(args ...any)
+	Cleanup(func())
+	TempDir() string
+}
+
 // Start returns an authority that is ready for orders.
-func Start(t testing.TB, config Config) *Authority {
+func Start(t Owner, config Config) *Authority {
 	check := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -113,7 +123,8 @@ func Start(t testing.TB, config Config) *Authority {
 
 	a.Directory, a.ServerRootsPath = server.URL+wfe.DirectoryPath, filepath.Join(t.TempDir(), "roots.pem")
 	a.ServerRoots.AddCert(server.Certificate())
-	a.Roots.AddCert(issuer.GetRootCert(0).Cert)
+	a.Root, a.Handler = issuer.GetRootCert(0).Cert, server.Config.Handler
+	a.Roots.AddCert(a.Root)
 	check(os.WriteFile(a.ServerRootsPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	return a
 }
