@@ -139,6 +139,12 @@ stock-kernels:
 	$(MAKE) release
 	test/kernels/run
 
+## cluster-create: `driftwell cluster create` against sshd and systemd in emulated guests (30 minutes on 4 cores; PARTS chooses some)
+.PHONY: cluster-create
+cluster-create: $(CURDIR)/build/driftwell-$(RELEASED)
+	@scripts/setup --guests
+	RELEASED=$< test/kernels/create $(PARTS)
+
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run
 	$(GO_TEST) -v -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) ./test/e2e -run 'AMoveSurvives|HandoversInARow' -all-moves

@@ -118,6 +118,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Joining, renewing and revoking](enrolment.md) | Who may say that a machine belongs? |
 | [`sites` at the gateway](sites-at-the-gateway.md) | What may a gateway abroad see of a confined service? |
 | [HTTPS and DNS](https-and-dns.md) | How does every site get a certificate, and every client a site? |
+| [Three machines in one command](cluster-create.md) | How can a setup be run again after any failure? |
 | [Following the guide](operating.md) | What happened on four machines with systemd? |
 | [Quick deploys, and bursts of them](quick-deploys.md) | Which of a first deploy's round trips does it need, and what keeps a thousand from starving the nodes? |
 | [Storms](storms.md) | How do 500 wakes, or a restart of all nodes, leave the services in use alone? |

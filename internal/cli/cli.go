@@ -174,7 +174,8 @@ func newRootCommand() *cobra.Command {
 		newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(), newRecoverCommand(), newDeleteCommand(),
 		newPurgeCommand())
 	addGroup(root, "Clusters:",
-		newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(),
+		newClusterCommand(), newDevCommand(), newDoctorCommand(), newFilesCommand(),
+		newCredentialsCommand(), newJoinCommand(),
 		newCatalogCommand(), newNodeCommand(), newNodesCommand(), newUpgradeCommand(), newDashboardCommand())
 	addGroup(root, "Tenants:", newTenantCommand(), newTokenCommand(), newUsageCommand())
 	root.AddCommand(newSchemaCommand(), newVersionCommand())
@@ -251,7 +252,8 @@ func connect(cmd *cobra.Command) (*admin.Client, error) {
 func loadConfig(cmd *cobra.Command) (path string, config credentials.ClientConfig, err error) {
 	path = cmp.Or(cmd.Flag("config").Value.String(), os.Getenv(configEnv))
 	if path == "" {
-		return path, config, usagef("no cluster is named: pass --config or set %s to the config.yaml that `dev up` or `credentials` wrote", configEnv)
+		return path, config, usagef("no cluster is named: pass --config or set %s to the config.yaml "+
+			"that `dev up` or `cluster create` wrote", configEnv)
 	}
 	if config, err = credentials.LoadClientConfig(path); err != nil {
 		return path, config, usageError{err}

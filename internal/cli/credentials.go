@@ -2,10 +2,7 @@ package cli
 
 import (
 	"errors"
-	"io/fs"
 	"net"
-	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,19 +14,14 @@ import (
 
 // The default ports.
 const (
-	gatewayPort     = "8080"
-	peerPort        = "7400"
-	adminPort       = "7401"
-	catalogPort     = "7402"
-	catalogPeerPort = "7403"
+	gatewayPort     = credentials.GatewayPort
+	peerPort        = credentials.PeerPort
+	adminPort       = credentials.AdminPort
+	catalogPort     = credentials.CatalogPort
+	catalogPeerPort = credentials.CatalogPeerPort
 )
 
-// What is in the operator's directory of credentials.
-const (
-	configFile   = "config.yaml"
-	authorityDir = credentials.AuthorityDirName
-	dirUsage     = "the `directory` of the cluster's credentials"
-)
+const dirUsage = "the `directory` of the cluster's credentials"
 
 // withPort gives an address its default port if it has none.
 func withPort(addr, port string) string {
@@ -39,7 +31,7 @@ func withPort(addr, port string) string {
 	return net.JoinHostPort(strings.Trim(addr, "[]"), port)
 }
 
-const defaultCredentialsDir = "/etc/driftwell"
+const defaultCredentialsDir = credentials.DefaultDir
 
 func newCredentialsCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -68,7 +60,7 @@ func newCredentialsCommand() *cobra.Command {
 			}
 			added = append(added, credentials.Endpoint{Node: id.Node(name), Address: withPort(host, adminPort)})
 		}
-		return issueCredentials(cmd, *dir, added, *signer)
+		return issueCredentials(cmd, credentials.OperatorDir(*dir), added, *signer)
 	}
 	cmd.AddCommand(newChangeTokenCommand())
 	return cmd
@@ -79,12 +71,12 @@ func newChangeTokenCommand() *cobra.Command {
 	dir := cmd.Flags().String("dir", "", dirUsage)
 	requireFlags(cmd, "dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		configPath := filepath.Join(*dir, configFile)
+		configPath := credentials.OperatorDir(*dir).ConfigPath()
 		config, err := credentials.LoadClientConfig(configPath)
 		if err != nil {
 			return usageError{err}
 		}
-		authority, err := credentials.LoadAuthority(filepath.Join(*dir, authorityDir))
+		authority, err := credentials.LoadAuthority(credentials.OperatorDir(*dir).AuthorityDir())
 		if err != nil {
 			return usageError{err}
 		}
@@ -100,39 +92,20 @@ func newChangeTokenCommand() *cobra.Command {
 	return cmd
 }
 
-func issueCredentials(cmd *cobra.Command, dir string, added []credentials.Endpoint, signer bool) error {
-	configPath := filepath.Join(dir, configFile)
-	config, err := credentials.LoadClientConfig(configPath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func issueCredentials(cmd *cobra.Command, dir credentials.OperatorDir, added []credentials.Endpoint, sign bool) error {
+	signers := 0
+	if sign {
+		signers = len(added)
+	}
+	err := dir.Issue(added, signers)
+	if _, isRevoked := errors.AsType[credentials.RevokedError](err); isRevoked {
+		return usageError{err}
+	} else if err != nil {
 		return err
 	}
-	authority, err := credentials.OpenAuthority(filepath.Join(dir, authorityDir))
-	if err != nil {
-		return err
-	}
-	endpoints := config.Endpoints
 	for _, endpoint := range added {
-		if err := checkUnrevoked(config, endpoint.Node); err != nil {
-			return err
-		}
-		nodeDir := filepath.Join(dir, "nodes", string(endpoint.Node))
-		if err := authority.Issue(endpoint.Node, nodeDir); err != nil {
-			return err
-		}
-		if signer {
-			if err := authority.MakeSigner(nodeDir); err != nil {
-				return err
-			}
-		}
-		note(cmd, "Copy %s to the machine of %s.", nodeDir, endpoint.Node)
-		endpoints = slices.DeleteFunc(endpoints, func(old credentials.Endpoint) bool { return old.Node == endpoint.Node })
-		endpoints = append(endpoints, endpoint)
+		note(cmd, "Copy %s to the machine of %s.", dir.NodeDir(endpoint.Node), endpoint.Node)
 	}
-	updated := authority.ClientConfig(endpoints)
-	updated.Revoked, updated.Development = config.Revoked, config.Development
-	if err := updated.Save(configPath); err != nil {
-		return err
-	}
-	note(cmd, "To use the cluster: export %s=%s", configEnv, configPath)
+	note(cmd, "To use the cluster: export %s=%s", configEnv, dir.ConfigPath())
 	return nil
 }

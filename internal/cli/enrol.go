@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -53,13 +52,6 @@ func asIssuer(cmd *cobra.Command, run func(*cobra.Command, issuer, id.Node) erro
 	}
 }
 
-func checkUnrevoked(config credentials.ClientConfig, node id.Node) error {
-	if slices.Contains(config.Revoked, node) {
-		return usagef("%s has been revoked, and a name is never trusted again: choose another", node)
-	}
-	return nil
-}
-
 func newInviteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "invite NODE --site SITE",
@@ -79,26 +71,15 @@ func newInviteCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		o.config.Revoked, err = client.Revoked(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if err := checkUnrevoked(o.config, node); err != nil {
-			return err
-		}
-		var addresses []string
-		for _, address := range *via {
-			addresses = append(addresses, withPort(address, adminPort))
-		}
-		if addresses == nil {
-			addresses = o.invitingAddresses()
-		}
 		expires := time.Now().Add(*ttl).Truncate(time.Second)
-		token, err := enrol.Invite(o.authority.Issuer, node, id.Site(*site), expires, addresses)
-		if err != nil {
-			return usageError{err}
+		invitation := admin.Invitation{Node: node, Site: id.Site(*site), Expires: expires}
+		for _, address := range *via {
+			invitation.Via = append(invitation.Via, withPort(address, adminPort))
 		}
-		token.Revoked = o.config.Revoked
+		token, err := client.Invite(cmd.Context(), o.authority, invitation)
+		if err != nil {
+			return err
+		}
 		if *asJSON {
 			return printJSON(cmd, map[string]any{"node": node, "site": *site, "expires": expires, "token": token.String()})
 		}
@@ -106,17 +87,6 @@ func newInviteCommand() *cobra.Command {
 		return printLine(cmd, "driftwell join %s", token)
 	})
 	return cmd
-}
-
-// invitingAddresses are those of the endpoints that may be shown an invitation, in random order.
-func (o issuer) invitingAddresses() (addresses []string) {
-	for _, i := range rand.Perm(len(o.config.Endpoints)) {
-		endpoint := o.config.Endpoints[i]
-		if len(o.config.Trusted) == 0 || slices.Contains(o.config.Trusted, endpoint.Node) {
-			addresses = append(addresses, endpoint.Address)
-		}
-	}
-	return addresses
 }
 
 func newJoinCommand() *cobra.Command {

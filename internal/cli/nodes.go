@@ -38,7 +38,7 @@ func newNodesCommand() *cobra.Command {
 	wait := cmd.Flags().Bool("wait", false, "first wait until all nodes are up and all services fully redundant, so that one node can be restarted")
 	return withResult(cmd, printNodes, func(ctx context.Context, client *admin.Client, _ []string) ([]admin.NodeStatus, error) {
 		if *wait {
-			if err := awaitSettled(cmd, client); err != nil {
+			if err := awaitSettled(cmd.Context(), cmd, client); err != nil {
 				return nil, err
 			}
 		}
@@ -76,10 +76,10 @@ func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
 	return err
 }
 
-func awaitSettled(cmd *cobra.Command, client *admin.Client) error {
+func awaitSettled(ctx context.Context, cmd *cobra.Command, client *admin.Client) error {
 	starts := &starts{until: time.Now().Add(startPatience)}
 	for said := ""; ; {
-		err := checkSettled(cmd.Context(), client, starts)
+		err := checkSettled(ctx, client, starts)
 		if err == nil || admin.IsRefusal(err) {
 			return err
 		}
@@ -87,8 +87,8 @@ func awaitSettled(cmd *cobra.Command, client *admin.Client) error {
 			said = subject
 			note(cmd, "Waiting for %s", printable(err.Error()))
 		}
-		if !notify.Sleep(cmd.Context(), settlePoll) {
-			return cmd.Context().Err()
+		if !notify.Sleep(ctx, settlePoll) {
+			return ctx.Err()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,8 @@ import (
 type version struct {
 	Version string `json:"version"`
 	Go      string `json:"go"`
+	// Committed tells which of two builds of a release is the later.
+	Committed time.Time `json:"committed,omitzero"`
 }
 
 // buildInfo returns the release's number, followed by the commit if the Go tool knew it.
@@ -20,8 +23,11 @@ func buildInfo() version {
 	v := version{Version: packaging.Version(), Go: runtime.Version()}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
+			switch setting.Key {
+			case "vcs.revision":
 				v.Version += fmt.Sprintf("+%.7s", setting.Value)
+			case "vcs.time":
+				v.Committed, _ = time.Parse(time.RFC3339, setting.Value) // zero if it is malformed
 			}
 		}
 	}

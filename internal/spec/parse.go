@@ -344,6 +344,9 @@ func parseHealth(text string) (string, error) {
 	return text, nil
 }
 
+// ParseHost returns a host name in lower case, without a final dot.
+func ParseHost(text string) (string, error) { return parseHost(text) }
+
 func parseHost(text string) (string, error) {
 	const maxHostBytes = 253
 	host := strings.ToLower(strings.TrimSuffix(text, "."))

@@ -27,6 +27,9 @@ var rules = []struct {
 	{"internal/control/capacity", "accounts are pure, so that they can be simulated", []string{
 		"internal/consensus", "internal/control/catalog", "net",
 	}},
+	{"internal/setup/plan", "the plan is pure, so that it can be simulated", []string{
+		"internal/setup/", "internal/admin", "internal/control", "net ", "os/exec",
+	}},
 	{"internal/control/", "control says what should be, and knows members only by their answers", []string{"internal/replica", "internal/admin"}},
 	{"internal/replica/", "a member's parts know nothing of the host that puts them together", []string{"internal/replica ", "internal/gateway", "internal/admin"}},
 	{"internal/replica/lifecycle", "the lifecycle only decides, so that it can be simulated", []string{"internal/replica/", "internal/consensus", "internal/control", "internal/state", "internal/disk", "internal/peer"}},

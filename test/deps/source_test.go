@@ -22,7 +22,7 @@ var sourceRules = []struct {
 		[]string{
 			"replica/lifecycle/*", "replica/reconcile/survey", "replica/follow/*", "replica/primary/*/*", "consensus/group/*",
 			"control/mover/*", "control/placement/*", "control/limp/*", "replica/auto/agreement/*",
-			"control/capacity/*",
+			"control/capacity/*", "setup/plan/*",
 		},
 		"what the simulations run must have no clock or goroutine of its own",
 		regexp.MustCompile(`^(go|time\.(Now|Since|Until|After|AfterFunc|Sleep|Tick|NewTimer|NewTicker)|bootclock\..*|notify\.(Sleep|NewWorker)|os\..*)$`),

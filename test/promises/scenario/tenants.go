@@ -63,9 +63,10 @@ var listings = []string{"list", "events", "usage", "tenant list"}
 
 // untried commands send no cluster a token, and nor do those beneath them.
 // The exception is dashboard, which does not end, and shows what `list`, `status` and `events` do.
+// cluster ignores --config, and needs the authority and root on the machines.
 var untried = []string{
-	"check", "completion", "credentials", "dashboard", "dev", "doctor", "files", "help", "init", "join", "salvage",
-	"schema", "validate", "version",
+	"check", "cluster", "completion", "credentials", "dashboard", "dev", "doctor", "files", "help", "init", "join",
+	"salvage", "schema", "validate", "version",
 }
 
 var refusalOfATenant = regexp.MustCompile(`only an operator|speaks only for the tenant|--authority`)
