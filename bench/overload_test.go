@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,7 +20,8 @@ import (
 )
 
 var (
-	overloadExcess    = flag.Bool("overload-excess", true, "BenchmarkOverload offers more than the capacity, and then makes a move and a stall")
+	overloadMultiples = flag.String("overload-multiples", "1.5,2,4", "of the capacity, which BenchmarkOverload offers in turn")
+	overloadMove      = flag.Bool("overload-move", true, "BenchmarkOverload then makes a move and a stall")
 	overloadFailovers = flag.Int("overload-failovers", 1, "how many failovers BenchmarkOverload then makes")
 	overloadWithheld  = flag.Int("overload-withheld", 1,
 		"how many times BenchmarkOverload then has a host withhold a third of the primary's processors")
@@ -62,8 +65,11 @@ func BenchmarkOverload(b *testing.B) {
 				if o.capacity == 0 {
 					o.findCapacity("capacity")
 				}
-				if *overloadExcess {
+				if *overloadMultiples != "" {
 					o.exceedCapacity()
+				}
+				if *overloadMove {
+					o.moveAndStall()
 				}
 				if *overloadFailovers > 0 && *overloadCapacity == 0 {
 					o.findLesserCapacity()
@@ -122,16 +128,51 @@ func (o *overload) findCapacity(name string) {
 }
 
 func (o *overload) exceedCapacity() {
-	length, multiples := Length(10*time.Second), []float64{1.5, 2, 4}
+	length := Length(10 * time.Second)
 	o.start(overloadPatience)
 	calm := o.offer(calmLoad, length)
 	stopSampling, readersBefore := o.Cluster.SampleEvery(time.Second), o.readerStarts()
+	var multiples []float64
 	var over, after []span
-	for _, multiple := range multiples {
+	for text := range strings.SplitSeq(*overloadMultiples, ",") {
+		multiple, err := strconv.ParseFloat(text, 64)
+		o.Cluster.Must(err)
+		multiples = append(multiples, multiple)
 		over, after = append(over, o.offer(multiple, length)), append(after, o.offer(calmLoad, length))
 	}
 	samples, readers := stopSampling(), o.readerStarts()-readersBefore
+	o.finish()
 
+	usual := o.learnNormal(calm)
+	o.table.Notef("at 0.8×: waits", "%s", describe(usual))
+	o.table.AtMost("  unanswered", "%.0f", float64(usual.Unanswered), 0)
+	for i, multiple := range multiples {
+		o.table.AtLeast(fmt.Sprintf("at %g×: useful answers, of capacity", multiple), "%.0f%%", 100*o.answerRate(over[i])/o.capacity, 90)
+		o.table.AtMost("  p99 excess of admitted attempts", "%.0f ms", millis(o.admittedExcess(over[i]).P99), 1000)
+		o.table.Notef("  attempts", "%s", o.fates(over[i]))
+		o.table.Notef("  the first refusal, after", "%.1f s", o.firstRefusal(over[i]))
+		o.table.Notef("  the generator's p99 lateness", "%.0f ms", millis(o.lateness(over[i]).P99))
+		o.judgeRecovery(after[i])
+	}
+	o.table.Notef("the primary's node: most memory", "%d MiB, from %d", rig.Peak(samples, "london-1").MemoryBytes/MiB, samples[0].Nodes["london-1"].MemoryBytes/MiB)
+	o.table.Notef("readers started meanwhile", "%.0f", readers)
+}
+
+// firstRefusal returns how many seconds into a phase it came.
+func (o *overload) firstRefusal(phase span) float64 {
+	first := math.Inf(1)
+	for _, a := range o.record.Attempts {
+		if a.Code == "overloaded" && phase.holds(a.Done) {
+			first = min(first, (a.Done - phase.from).Seconds())
+		}
+	}
+	return first
+}
+
+func (o *overload) moveAndStall() {
+	length := Length(10 * time.Second)
+	o.start(overloadPatience)
+	calm := o.offer(calmLoad, 3*leadIn)
 	o.offer(2, 2*leadIn)
 	asked := time.Now()
 	_, errMove := o.Cluster.Try("move", o.Name, "--primary", "paris")
@@ -150,18 +191,7 @@ func (o *overload) exceedCapacity() {
 	afterStall := o.hold(length)
 	o.finish()
 
-	usual := o.learnNormal(calm)
-	o.table.Notef("at 0.8×: waits", "%s", describe(usual))
-	o.table.AtMost("  unanswered", "%.0f", float64(usual.Unanswered), 0)
-	for i, multiple := range multiples {
-		o.table.AtLeast(fmt.Sprintf("at %g×: useful answers, of capacity", multiple), "%.0f%%", 100*o.answerRate(over[i])/o.capacity, 90)
-		o.table.AtMost("  p99 excess of admitted attempts", "%.0f ms", millis(o.admittedExcess(over[i]).P99), 1000)
-		o.table.Notef("  attempts", "%s", o.fates(over[i]))
-		o.table.Notef("  the generator's p99 lateness", "%.0f ms", millis(o.lateness(over[i]).P99))
-		o.judgeRecovery(after[i])
-	}
-	o.table.Notef("the primary's node: most memory", "%d MiB, from %d", rig.Peak(samples, "london-1").MemoryBytes/MiB, samples[0].Nodes["london-1"].MemoryBytes/MiB)
-	o.table.Notef("readers started meanwhile", "%.0f", readers)
+	o.learnNormal(calm)
 	o.table.Target("a move at 2×", fmt.Sprintf("%d attempts in %.1f s", attempts, took.Seconds()), "one attempt", errMove == nil && attempts == 1)
 	o.judgeRecovery(afterMove)
 	o.table.Notef("a stall at 0.8×", "%v", stallTime)
