@@ -219,7 +219,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - **With every host withholding 10%, writes' p99 excess is 108 to 127 ms,** against a target of 100 ([the runs](starved-machines.md#what-it-gains)). A primary whose writes alone fill its machine still forwards its own clients' reads.
 - **The reference day misses its score and its means** ([the figures](../docs/performance.md#a-whole-day), and [their causes](main-job.md#after-the-rule-for-fleeing)).
-- **A very starved primary still refuses requests that it could have answered,** [in admission's model](bugs/a-starved-app-was-given-too-few-requests.md): `TestAnAppOnAVeryStarvedMachineIsRefusedNothingThatItCouldServe`. `make bench-starved` has not been run since that fix.
 - A `.env` file whose lines end in CR alone is read as one value. A spec refuses `TRUE`. A malformed `--requests` file gives an error that names a Go type.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](earlier-figures.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.

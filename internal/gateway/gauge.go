@@ -20,6 +20,9 @@ const (
 	starvedDelay = 50 * time.Millisecond
 	// crowdedNode is how many requests must be in flight before small services are taken for the cause of that.
 	crowdedNode = 256
+	// One commit serves all the writes that wait for it, so fewer writes would not shorten it. Only what it takes beyond
+	// sharedCommit counts against them. It all counts against reads, which take the CPU that it needs.
+	sharedCommit = 250 * time.Millisecond
 	// highPressure is that of a node whose processors are over nine tenths busy.
 	highPressure exchange.Pressure = 200
 )
@@ -37,13 +40,16 @@ type gauge struct {
 }
 
 // outcomeOf takes an attempt that has been answered. allowance is a wait that the request has asked for.
-func (g *gauge) outcomeOf(o outcome, allowance time.Duration) window.Outcome {
+func (g *gauge) outcomeOf(k kind, o outcome, allowance time.Duration) window.Outcome {
 	outcome := window.Outcome{
 		Fate: window.Answered, Took: o.took, Queue: min(max(o.answer.Timing.Queue-allowance, 0), o.took),
 		App: o.answer.Timing.App, IsUnderPressure: o.answer.Pressure >= highPressure,
 	}
+	if k == write {
+		outcome.Fixed = min(o.answer.Timing.Commit, sharedCommit)
+	}
 	if o.target.node != g.cfg.Self {
-		outcome.Trip = g.cfg.Peers.RTT(o.target.node)
+		outcome.Fixed += g.cfg.Peers.RTT(o.target.node)
 	}
 	return outcome
 }
@@ -71,30 +77,39 @@ type cpuWatch struct {
 	runQueue func() int // nil if it is not known
 	began    time.Time
 	// These are times since began.
-	sampleAt, starvedUntil atomic.Int64
-	// inFlight counts the requests of all windows, and windows those that have any.
-	inFlight, windows atomic.Int64
+	sampleAt, behindAt atomic.Int64
+	// These add up the shares of the windows that have requests in flight, and windows counts those.
+	inFlight, offered, windows atomic.Int64
 }
 
-// count takes a change in what one window has in flight.
-func (c *cpuWatch) count(before, after int) {
+// share is what one window has in flight, and how many requests come to it in a second.
+type share struct{ inFlight, offered int64 }
+
+// count takes a change in one window's share.
+func (c *cpuWatch) count(before, after share) {
 	if before != after {
-		c.inFlight.Add(int64(after - before))
-		c.windows.Add(int64(min(after, 1) - min(before, 1)))
+		c.inFlight.Add(after.inFlight - before.inFlight)
+		c.offered.Add(after.offered - before.offered)
+		c.windows.Add(min(after.inFlight, 1) - min(before.inFlight, 1))
 	}
 }
 
-// isCrowdedBy reports whether a window with so many in flight has at least half of an equal share of a crowd.
-func (c *cpuWatch) isCrowdedBy(inFlight int) bool {
-	all := c.inFlight.Load()
-	return all >= crowdedNode && 2*int64(inFlight)*c.windows.Load() >= all
+// isCrowdedBy reports whether a window is among the cause of a crowd. It is if it gets about as many requests as the
+// average one does, or more.
+func (c *cpuWatch) isCrowdedBy(s share) bool {
+	isCrowd := c.inFlight.Load() >= crowdedNode || s.inFlight >= crowdedNode/4
+	return isCrowd && 4*s.offered*c.windows.Load() >= 3*c.offered.Load()
 }
 
-func (c *cpuWatch) isStarved() bool {
+func (c *cpuWatch) isStarved() bool { return c.wasBehindWithin(starvedFor) }
+
+// wasBehindWithin reports whether the run queue has been long so lately.
+func (c *cpuWatch) wasBehindWithin(d time.Duration) bool {
 	now, due := time.Since(c.began), c.sampleAt.Load()
 	isDue := c.runQueue != nil && int64(now) >= due && c.sampleAt.CompareAndSwap(due, int64(now+sampleInterval))
 	if isDue && c.runQueue() >= longRunQueue {
-		c.starvedUntil.Store(int64(now + starvedFor))
+		c.behindAt.Store(int64(now) + 1)
 	}
-	return int64(now) < c.starvedUntil.Load()
+	at := time.Duration(c.behindAt.Load())
+	return at != 0 && now-at < d
 }

@@ -145,3 +145,103 @@ func TestSmallServicesAreNotRefusedBesideOneThatFloodsTheNode(t *testing.T) {
 		}
 	})
 }
+
+// These are how long a new primary's backlog, and a burst, may keep the run queue long.
+const backlogTime, saturatedAfter = 4 * time.Second, 200 * ms
+
+func TestASaturatedNodeRefusesWithinASecond(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		var runQueue, takes, told atomic.Int64
+		c := &crowd{world: newWorld(t, func(cfg *Config) {
+			cfg.RunQueue = func() int { return int(runQueue.Load()) }
+			cfg.Saturated = func(_ id.Service, primary id.Node) {
+				if primary == "a" {
+					told.Add(1)
+				}
+			}
+		})}
+		c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			<-time.After(time.Duration(takes.Load()))
+			return primaryAt("a", 1)(ctx, req)
+		})
+		for _, phase := range []struct {
+			name             string
+			runQueue, rate   int
+			length, takes    time.Duration
+			wantsSomeRefused bool
+		}{
+			{"a new primary's backlog", longRunQueue, 200, backlogTime * 3 / 4, time.Second, false},
+			{"a backlog on an idle node", 0, 1000, time.Second, time.Second, false},
+			{"a short burst", longRunQueue, 2000, saturatedAfter * 3 / 4, time.Second, false},
+			{"a small service on a saturated node", longRunQueue, 40, 2 * time.Second, time.Second, false},
+			{"a large one", longRunQueue, 1000, time.Second, time.Second, true},
+			{"afterwards", 0, 1000, time.Second, 10 * ms, false},
+		} {
+			runQueue.Store(int64(phase.runQueue))
+			takes.Store(int64(phase.takes))
+			if sent, _, answered := c.offer(phase.rate, phase.length); (answered < sent) != phase.wantsSomeRefused {
+				t.Errorf("%s: %d of %d were answered", phase.name, answered, sent)
+			}
+			if n := told.Swap(0); (n == 1) != phase.wantsSomeRefused {
+				t.Errorf("%s: the primary was told %d times", phase.name, n)
+			}
+		}
+	})
+}
+
+// refusedOnASaturatedNode sends 2,000 writes in a second, each to the next of some services, and counts their refusals.
+func refusedOnASaturatedNode(t *testing.T, services []string) (_ *world, refused map[string]int) {
+	var runQueue atomic.Int64
+	w := newWorld(t, func(cfg *Config) {
+		cfg.Directory, cfg.RunQueue = anyHost{cfg.Directory.(*world)}, func() int { return int(runQueue.Load()) }
+	})
+	w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		<-time.After(500 * ms)
+		return primaryAt("a", 1)(ctx, req)
+	})
+	refused = map[string]int{}
+	offer := func(requests int) {
+		var clients sync.WaitGroup
+		for i := range requests {
+			clients.Go(func() {
+				r := request(http.MethodPost, "/", "")
+				r.Host = services[i%len(services)]
+				if w.do(r).StatusCode != http.StatusOK {
+					w.locked(func() { refused[r.Host]++ })
+				}
+			})
+			<-time.After(ms / 2)
+		}
+		clients.Wait()
+	}
+	offer(len(services))
+	<-time.After(backlogTime)
+	runQueue.Store(longRunQueue)
+	offer(2000)
+	return w, refused
+}
+
+func TestManySmallServicesThatSaturateANodeAreRefusedWithinASecond(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w, refused := refusedOnASaturatedNode(t, smallServices())
+		if len(refused) != len(smallServices()) || len(w.Overloaded()) != len(refused) {
+			t.Errorf("the refusals are %v, and the gateway reports %v", refused, w.Overloaded())
+		}
+		<-time.After(reportedFor)
+		if len(w.Overloaded()) > 0 {
+			t.Errorf("afterwards it reports %v", w.Overloaded())
+		}
+	})
+}
+
+func TestOnlyTheServiceThatFloodsANodeIsRefusedWithinASecond(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		var services []string
+		for _, name := range smallServices() {
+			services = append(services, name, "large")
+		}
+		if _, refused := refusedOnASaturatedNode(t, services); len(refused) != 1 || refused["large"] == 0 {
+			t.Errorf("the refusals are %v", refused)
+		}
+	})
+}

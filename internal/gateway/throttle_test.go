@@ -121,6 +121,30 @@ func TestADelayThatNothingExplainsGetsNobodyRefused(t *testing.T) {
 	})
 }
 
+// On a busy node a commit takes far longer than usual, however few writes wait for it.
+func TestASlowCommitDoesNotKeepAnOverloadOfWritesGoing(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		c := newCrowd(t)
+		commitIn := func(commit time.Duration) {
+			c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				<-time.After(commit)
+				answer, err := primaryAt("a", 1)(ctx, req)
+				answer.Timing.Commit, answer.Pressure = commit, highPressure
+				return answer, err
+			})
+		}
+		commitIn(20 * ms)
+		c.offer(300, 4*time.Second)
+		c.set("a", failing(&exchange.Refused{Code: exchange.Overloaded}))
+		c.offer(300, 20*ms)
+		commitIn(240 * ms)
+		c.offer(300, 3*time.Second)
+		if sent, _, answered := c.offer(300, 3*time.Second); answered < sent {
+			t.Errorf("%d of %d were answered", answered, sent)
+		}
+	})
+}
+
 func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w, began := newWorld(t), time.Now()

@@ -13,9 +13,8 @@ const (
 	leastSamples, mostSamples = 8, 32
 	// There is a queue beyond the gateway once three answers in four have had a longDelay, for two rounds in a row.
 	longDelay = 150 * time.Millisecond
-	// ReadDelay and WriteDelay are the queue that a window allows there, so that the service never waits for work.
-	// Where the two kinds compete, the one with the longer delay wins.
-	ReadDelay, WriteDelay = 80 * time.Millisecond, 120 * time.Millisecond
+	// targetDelay is the queue that a window allows there, so that the service never waits for work.
+	targetDelay = 80 * time.Millisecond
 	// A backlog may fill only one part in backlogShare of that.
 	backlogShare = 3
 	// Fewer than manyRequests in flight seldom harm anybody, and a window is at least half as large. Once there is
@@ -27,8 +26,6 @@ const (
 	strictFor = 5 * time.Second
 	// The least rate is leastShare of the best that the service has lately shown.
 	leastShare = 0.7
-	// mostLoose is the most that a loose window allows for.
-	mostLoose = 200 * time.Millisecond
 	// memory is the time over which the rate is averaged.
 	memory = 400 * time.Millisecond
 	// The ceiling falls by perRefusal and rises by perAnswer, so it is steady when one request in twelve is refused.
@@ -54,9 +51,9 @@ const (
 // Outcome is the record of load that one request brings back.
 type Outcome struct {
 	Fate Fate
-	// Took is the time of its last attempt, of which Trip was the distance, and Queue a wait in a member's queue.
-	// The rest is its work: the app, the commit, and whatever else.
-	Took, Trip, Queue time.Duration
+	// Took is the time of its last attempt, of which Queue was a wait in a member's queue. No smaller window would
+	// have shortened Fixed, which is the distance and the commit. The rest is its work: the app, and whatever else.
+	Took, Fixed, Queue time.Duration
 	// App is the part of that work which was the app's.
 	App time.Duration
 	// IsUnderPressure says that the member's node or the gateway's is short of CPU.
@@ -69,7 +66,6 @@ type Outcome struct {
 //
 // While the delay is below its target, the window so comes out larger than what is in flight, and above it smaller.
 type limit struct {
-	target time.Duration
 	// rate is in answers a second, and ownTime is the mean time of a request outside any member's queue.
 	rate    float64
 	ownTime time.Duration
@@ -82,18 +78,13 @@ type limit struct {
 	usualWork, inflation time.Duration
 	// Until strictUntil, clients that have left or were refused are such evidence.
 	strictUntil time.Duration
-	// spread is how far the mean delay is above its lower quartile. A queue delays every request, so this part may
-	// come from stalls.
-	spread time.Duration
-	// isLoose allows for inflation and spread, on the guess that no smaller window would shorten them.
-	isLoose bool
 	// stuck is how many requests in flight the answers do not account for, such as polls that their clients will leave.
 	stuck float64
 
-	lateRounds           int
-	hadAnswers           bool
-	answeredAt, promptAt time.Duration
-	isCrowding           bool
+	lateRounds            int
+	hadAnswers            bool
+	answeredAt, promptAt  time.Duration
+	isCrowding, isSurging bool
 	// queuedAt is when a round last showed any queue. Without one, a window that is full holds only long polls.
 	queuedAt time.Duration
 	// ceiling, unless it is zero, is about what members have shown that they take without refusing.
@@ -138,9 +129,9 @@ func (l *limit) note(now time.Duration, o Outcome, inFlight int, isCalm bool) bo
 // noteAnswer returns the answer's delay, inflation included.
 func (l *limit) noteAnswer(now time.Duration, o Outcome, inFlight int) time.Duration {
 	r, delay, own := &l.round, min(o.Queue, countedFor), min(o.Took-o.Queue, countedFor)
-	work := max(own-o.Trip, 1)
+	work := max(own-o.Fixed, 1)
 	if o.App >= countedFor { // A long poll waits for news, and not in a queue.
-		work = max(min(o.Took-o.Queue-o.App, countedFor)-o.Trip, 1)
+		work = max(min(o.Took-o.Queue-o.App, countedFor)-o.Fixed, 1)
 	}
 	r.answers, r.inFlight = r.answers+1, r.inFlight+inFlight
 	r.own, r.work, r.delay = r.own+own, r.work+work, r.delay+delay
@@ -151,7 +142,7 @@ func (l *limit) noteAnswer(now time.Duration, o Outcome, inFlight int) time.Dura
 	}
 	if l.ceiling > 0 && l.ceiling <= 2*float64(inFlight+1) { // One that is not reached earns nothing.
 		l.ceiling += perAnswer
-		if now-l.refusedAt > period {
+		if now-l.refusedAt > calmAfter/2 {
 			l.ceiling += perRefusal
 		}
 	}
@@ -174,7 +165,9 @@ func (l *limit) endRound(now time.Duration, isCalm bool) {
 	slices.Sort(delays)
 	quartile := delays[len(delays)/4]
 	l.lateRounds++
-	if quartile < longDelay {
+	if l.isSurging && quartile >= longDelay/3 { // By the time that answers are late, seconds of work would have been sent.
+		l.lateRounds++
+	} else if quartile < longDelay {
 		l.lateRounds = 0
 	}
 	rate, weight := float64(r.answers)/r.busy.Seconds(), min(float64(r.busy)/float64(memory), 1)
@@ -192,7 +185,6 @@ func (l *limit) endRound(now time.Duration, isCalm bool) {
 	n := time.Duration(r.answers)
 	l.ownTime += (r.own/n - l.ownTime) / 2
 	l.inflation += (max(r.inflation/n, 0) - l.inflation) / 2
-	l.spread += (max(r.delay/n-quartile, 0) - l.spread) / 2
 	if hasRoom {
 		l.stuck = max(float64(r.inFlight)/float64(r.answers)-l.rate*((r.own+r.delay)/n).Seconds(), 0)
 	}
@@ -213,7 +205,7 @@ func (l *limit) learnUsualWork(work time.Duration, isCalm bool) {
 }
 
 // freshDelay grows with the distance and the app's own time, or a window would need many such trips to grow.
-func (l *limit) freshDelay() time.Duration { return max(l.target, (l.ownTime-l.inflation)/4) }
+func (l *limit) freshDelay() time.Duration { return max(targetDelay, (l.ownTime-l.inflation)/4) }
 
 func (l *limit) backlogDelay() time.Duration { return l.freshDelay() / backlogShare }
 
@@ -225,9 +217,6 @@ func (l *limit) size(now, delay time.Duration, isOverloaded bool) int {
 		least = fewRequests
 	}
 	each := l.ownTime - l.inflation + delay
-	if l.isLoose {
-		each += min(l.inflation+l.spread, mostLoose) // Unbounded, they would grow with the window.
-	}
 	rate := max(l.rate, l.leastRate)
 	size := l.stuck + rate*max(each, delay).Seconds()
 	return int(min(max(size+1+math.Sqrt(rate*delay.Seconds()), float64(least)), cmp.Or(l.ceiling, math.Inf(1))))

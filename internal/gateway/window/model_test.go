@@ -77,7 +77,7 @@ func newModel(s service, seed uint64) *model {
 	m := &model{service: s, rng: rand.New(rand.NewPCG(seed, 0)), patience: 30 * time.Second}
 	m.lane = lane.New[*attempt](30 * time.Second)
 	for range s.trips {
-		m.gateways = append(m.gateways, New(ReadDelay))
+		m.gateways = append(m.gateways, New())
 	}
 	var tick func()
 	tick = func() {
@@ -245,7 +245,7 @@ func (m *model) admit() {
 
 func (m *model) reply(a *attempt, fate Fate) {
 	o, sent := a.outcome, a.outcome.Took
-	o.Fate, o.Trip, o.IsUnderPressure = fate, a.trip, m.isCrowded || m.idleAt-m.Now > 10*ms
+	o.Fate, o.Fixed, o.IsUnderPressure = fate, a.trip, m.isCrowded || m.idleAt-m.Now > 10*ms
 	m.At(m.Now+a.trip/2, func() {
 		if a.isOver {
 			return

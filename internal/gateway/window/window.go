@@ -5,10 +5,10 @@
 // enough that they are answered while their clients still wait (limit.go). The rest wait here, where they cost least.
 //
 //   - Clients take turns (package line), and one that has less than an equal share of the window does not wait at all.
-//     One that sends most of the requests gives way to all others (flood.go).
+//     One that sends most of the requests gives way to all others, even to those of other gateways.
 //   - A request that has waited for long joins the backlog, which gets the room that new requests leave. So after a
 //     failover, waits are normal again as soon as the service is back, and not only when the backlog is gone.
-//   - If demand has outgrown the service (demand.go), there is no backlog. The excess is refused as it arrives.
+//   - If demand has outgrown the service (package demand), there is no backlog. The excess is refused as it arrives.
 //
 // The package is pure: it reads no clock and starts no goroutine. Nothing in it is safe for concurrent use.
 package window
@@ -17,6 +17,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/fair/demand"
 	"github.com/driftwell/driftwell/internal/fair/line"
 )
 
@@ -25,18 +26,25 @@ const Never = time.Duration(math.MaxInt64)
 
 const (
 	// MaxWait is how long a request may wait in a backlog. From overdueAfter it goes before new requests.
-	MaxWait, overdueAfter = 10 * time.Second, 8 * time.Second
+	MaxWait, overdueAfter = demand.MaxWait, 8 * time.Second
 	// A request joins the backlog after freshFor, or after briefWait if there is one already. In an overload it is
 	// refused after freshFor instead, which must be below most clients' patience.
 	freshFor, briefWait = 250 * time.Millisecond, 30 * time.Millisecond
 	// In an overload the queue holds what the service answers in usualWait.
 	usualWait = 50 * time.Millisecond
+	// Beside a flood, others may have a delay of besideFlood, since it is the flood that has to give way.
+	besideFlood = 250 * time.Millisecond
 	// A request counts against the window for countedFor at most, so that long polls cannot fill it.
 	countedFor = time.Second
 	// A client that leaves after longestImpatience is likely to have been polling.
 	longestImpatience = 10 * time.Second
 	// After a member's refusal, nothing is sent until an answer shows that there is room, or for refusalPause.
 	refusalPause = 50 * time.Millisecond
+	// The leeway is one part in leewayShare of the time for which the queue has stood beyond leewayAfter, up to these.
+	leewayShare, leewayAfter    = 4, time.Second
+	impatientLeeway, mostLeeway = 100 * time.Millisecond, 1500 * time.Millisecond
+	// The answers of a service's first seconds, until knownAfter, do not show that it is quick.
+	knownAfter = 2 * time.Second
 	// A window is lifted once it has not been needed for calmAfter, or nothing has shown an overload for silentAfter.
 	calmAfter, silentAfter = time.Second, 5 * time.Second
 )
@@ -61,7 +69,7 @@ type Request struct {
 	sentAt time.Duration
 }
 
-// Window is the admission of one kind of request to one service. Times are on any monotonic clock.
+// Window is the admission of one kind of request to one service. Times are on a clock that starts with it.
 type Window struct {
 	// line has the fresh requests that wait, and counts those in flight.
 	line *line.Line[*Request]
@@ -72,8 +80,8 @@ type Window struct {
 	inFlight int
 
 	limit  limit
-	demand demand
-	flood  flood
+	demand demand.Judge
+	flood  line.Flood
 
 	isOn bool
 	// neededAt is when it last kept a request waiting or out, and provenAt when the last sign of a queue beyond it came.
@@ -81,16 +89,16 @@ type Window struct {
 	pausedUntil        time.Duration
 }
 
-// New returns a window that is lifted. target is [ReadDelay] or [WriteDelay].
-func New(target time.Duration) *Window {
-	return &Window{line: line.New[*Request](), limit: limit{target: target}}
+// New returns a window that is lifted.
+func New() *Window {
+	return &Window{line: line.New[*Request]()}
 }
 
 // IsOn reports whether requests may have to wait.
 func (w *Window) IsOn() bool { return w.isOn }
 
 // IsOverloaded reports whether the excess is being refused.
-func (w *Window) IsOverloaded() bool { return w.isOn && w.demand.isTooHigh }
+func (w *Window) IsOverloaded() bool { return w.isOn && w.demand.IsTooHigh() }
 
 // IsFull reports whether a client's next request is to be refused. If the caller refuses it, it calls [Window.Refuse].
 func (w *Window) IsFull(now time.Duration, client string) bool {
@@ -99,30 +107,43 @@ func (w *Window) IsFull(now time.Duration, client string) bool {
 		return false
 	}
 	isLong := float64(w.line.Len()) > w.limit.rate*usualWait.Seconds()
-	return isLong && (w.flood.isFrom(now, client) || w.line.Crowds(client))
+	return isLong && (w.flood.IsFrom(now, client) || !w.flood.Exists(now) && w.line.Crowds(client))
 }
 
 // Refuse counts a request that is refused as it arrives.
 func (w *Window) Refuse(now time.Duration, client string) {
-	w.flood.note(now, client)
-	w.demand.arrivals++
-	w.neededAt, w.demand.refusedAt = now, now
+	w.flood.Note(now, client)
+	w.demand.Arrive()
+	w.demand.Refuse()
+	w.neededAt = now
 }
 
 // IsBesideFlood reports whether another client is sending most of the requests.
 func (w *Window) IsBesideFlood(now time.Duration, client string) bool {
-	return w.flood.exists(now) && client != w.flood.client
+	return w.flood.IsBeside(now, client)
 }
 
 // Excess returns how many requests have lately come for each that was answered.
-func (w *Window) Excess() float64 { return w.demand.perAnswer }
+func (w *Window) Excess() float64 { return w.demand.Offered() / max(w.limit.rate, 1) }
+
+// Offered returns how many requests are coming in a second.
+func (w *Window) Offered() float64 { return w.demand.Offered() }
+
+// IsRising reports whether requests have begun to come faster than the service is known to answer them.
+func (w *Window) IsRising() bool { return w.demand.IsRising() }
+
+// Overrule declares an overload, without waiting for late answers to show it.
+func (w *Window) Overrule(now time.Duration) {
+	w.turnOn(now)
+	w.demand.Overrule()
+}
 
 // Enter takes a new request, and reports whether it may be sent at once. If not, it is told later, unless it is
 // cancelled. Each request that is sent must [Window.Leave].
 func (w *Window) Enter(now time.Duration, r *Request, client string) bool {
 	w.advance(now)
-	w.flood.note(now, client)
-	w.demand.arrivals++
+	w.flood.Note(now, client)
+	w.demand.Arrive()
 	r.place = line.Place[*Request]{Request: r, Client: client, Arrived: now}
 	if w.hasRoom(now, client) {
 		w.send(now, r)
@@ -148,7 +169,7 @@ func (w *Window) Pass(now time.Duration, r *Request) { w.send(now, r) }
 func (w *Window) Cancel(r *Request) bool {
 	wasWaiting := w.remove(r)
 	if wasWaiting {
-		w.demand.cancelled++
+		w.demand.Leave(false)
 	}
 	return wasWaiting
 }
@@ -178,16 +199,20 @@ func (w *Window) Leave(now time.Duration, r *Request, o Outcome) {
 	}
 	switch o.Fate {
 	case Answered:
-		w.demand.answers++
+		w.demand.Answer()
 		w.pausedUntil = 0
 	case Refused:
-		w.turnOn(now)
+		w.Overrule(now)
+		w.demand.Refuse()
 		w.limit.noteRefusal(now, w.counted)
-		w.pausedUntil, w.demand.isTooHigh, w.demand.refusedAt = now+refusalPause, true, now
+		w.pausedUntil = now + refusalPause
 	case Abandoned:
-		w.demand.abandoned++
+		w.demand.Leave(true)
 	case Failed:
 	}
+	// A host that others keep busy delays requests too, but side by side, and no window would help.
+	o.IsUnderPressure = o.IsUnderPressure && (w.isOn || w.demand.IsBehind() || w.demand.IsSurging())
+	w.limit.isSurging = w.demand.IsSurging()
 	if w.limit.note(now, o, w.counted, !w.isOn) && (w.isOn || w.inFlight >= w.limit.leastToHold(now)) {
 		w.turnOn(now)
 	}
@@ -195,8 +220,7 @@ func (w *Window) Leave(now time.Duration, r *Request, o Outcome) {
 
 func (w *Window) turnOn(now time.Duration) {
 	if !w.isOn {
-		w.demand.beginHolding(now)
-		w.limit.isLoose, w.limit.ceiling = false, 0
+		w.limit.ceiling = 0
 	}
 	w.isOn, w.provenAt, w.neededAt = true, now, now
 }
@@ -206,12 +230,15 @@ func (w *Window) Tick(now time.Duration) {
 	w.advance(now)
 	for {
 		switch oldest := w.oldestBacklogged(); {
-		case oldest != nil && w.isOn && (w.demand.isTooHigh || now-oldest.place.Arrived >= MaxWait):
-			w.demand.isTooHigh = true
+		case oldest != nil && w.IsOverloaded() && w.IsBesideFlood(now, oldest.place.Client):
+			w.send(now, oldest)
+			oldest.Tell(true)
+		case oldest != nil && w.isOn && (w.demand.IsTooHigh() || now-oldest.place.Arrived >= MaxWait):
+			w.demand.Overrule()
 			w.turnAway(now, oldest)
 		case oldest != nil && w.takesBacklog(now, oldest):
 			next := oldest
-			if w.demand.isImpatient && now-oldest.place.Arrived < overdueAfter {
+			if w.demand.IsImpatient() && now-oldest.place.Arrived < overdueAfter {
 				next = w.newestBacklogged() // The oldest is about to be left, and its answer would be wasted.
 			}
 			w.send(now, next)
@@ -253,16 +280,10 @@ func (w *Window) advance(now time.Duration) {
 		}
 		w.sent[0], w.sent = nil, w.sent[1:]
 	}
-	switch w.demand.judge(now, w.Waiting(), w.limit.rate) {
-	case wasteful:
-		w.limit.isLoose, w.limit.strictUntil = false, now+strictFor
-	case fallingBehind:
-		w.limit.isLoose = !w.demand.isImpatient
-	case steady:
-	}
-	w.limit.leastRate = leastShare * w.demand.best
-	if w.demand.isTooHigh {
-		w.limit.isLoose, w.limit.strictUntil = false, now+strictFor
+	w.demand.Update(now, w.Waiting())
+	w.limit.leastRate = leastShare * w.demand.Best()
+	if w.demand.IsWasteful() || w.IsOverloaded() {
+		w.limit.strictUntil = now + strictFor
 	}
 	if w.Waiting() > 0 {
 		w.neededAt = now
@@ -273,20 +294,21 @@ func (w *Window) advance(now time.Duration) {
 }
 
 // Lift lets all requests go, at the next [Window.Tick].
-func (w *Window) Lift() { w.isOn, w.demand.isTooHigh = false, false }
+func (w *Window) Lift() { w.isOn = false }
 
 // IsPilingUp reports whether many requests are in flight, and a service that was answering promptly has just stopped.
 // One that takes longer is left out, since each trip that a window adds would cost it much.
 func (w *Window) IsPilingUp(now time.Duration) bool {
 	silence := now - w.limit.answeredAt
-	isKnownToBeQuick := w.demand.answeredFor >= provenAfter && w.limit.ownTime < longDelay
+	isKnownToBeQuick := w.limit.answeredAt >= knownAfter && w.limit.ownTime < longDelay
 	return !w.isOn && w.inFlight >= manyRequests && isKnownToBeQuick && longDelay < silence && silence < silentAfter
 }
 
 // ExpectBacklog turns the window on, so that the requests of an outage do not all reach the next primary at once.
 func (w *Window) ExpectBacklog(now time.Duration) {
 	w.turnOn(now)
-	w.demand.excusedUntil = now + failoverTime
+	w.demand.Excuse(now)
+	w.limit.strictUntil = now + strictFor
 }
 
 func (w *Window) hasRoom(now time.Duration, client string) bool {
@@ -295,7 +317,7 @@ func (w *Window) hasRoom(now time.Duration, client string) bool {
 	}
 	allowed := w.allowedFor(now, client)
 	if w.IsBesideFlood(now, client) {
-		return w.counted-w.line.Serving(w.flood.client) < allowed
+		return w.counted-w.line.Serving(w.flood.Client()) < allowed
 	}
 	if (w.line.Len() == 0 || w.counted == 0) && w.isOpen(now, allowed) {
 		return true
@@ -310,31 +332,30 @@ func (w *Window) isOpen(now time.Duration, allowed int) bool {
 // allowedFor returns the size of the window for a client's fresh requests.
 func (w *Window) allowedFor(now time.Duration, client string) int {
 	delay := w.limit.freshDelay()
-	if w.flood.isFrom(now, client) {
+	if w.flood.IsFrom(now, client) {
 		delay = w.limit.backlogDelay()
-	} else if w.flood.exists(now) {
+	} else if w.flood.Exists(now) {
 		each := min(w.limit.ownTime, 2*besideFlood) + besideFlood
-		return max(int(max(w.limit.rate, w.demand.best)*each.Seconds()), manyRequests)
+		return max(int(max(w.limit.rate, w.demand.Best())*each.Seconds()), manyRequests)
 	}
-	if oldest := w.oldestBacklogged(); oldest != nil {
-		delay += urgency(now - oldest.place.Arrived)
-	}
-	return w.limit.size(now, delay, w.demand.isTooHigh)
+	return w.limit.size(now, delay+w.leeway(), w.demand.IsTooHigh())
 }
 
 func (w *Window) takesBacklog(now time.Duration, oldest *Request) bool {
-	age := now - oldest.place.Arrived
-	if age >= overdueAfter {
+	if now-oldest.place.Arrived >= overdueAfter {
 		return w.isOpen(now, w.allowedFor(now, oldest.place.Client))
 	}
-	return w.line.Len() == 0 && w.isOpen(now, w.limit.size(now, w.limit.backlogDelay()+urgency(age), false))
+	return w.line.Len() == 0 && w.isOpen(now, w.limit.size(now, w.limit.backlogDelay()+w.leeway(), false))
 }
 
-// urgency is the further delay that is accepted for the sake of a backlog of that age. It is next to none for as long
-// as a failover's backlog lasts. Later it makes room even if no smaller window would shorten the delay.
-func urgency(age time.Duration) time.Duration {
-	share := float64(age) / float64(MaxWait)
-	return time.Duration(share * share * share * float64(time.Second))
+// leeway is the further delay that is accepted while the queue does not shrink, in case it is the window that keeps the
+// service from working. It may be a delay that no smaller window would shorten.
+func (w *Window) leeway() time.Duration {
+	most := mostLeeway
+	if w.demand.IsImpatient() {
+		most = impatientLeeway
+	}
+	return min(max(w.demand.Standing()-leewayAfter, 0)/leewayShare, most)
 }
 
 func (w *Window) oldestBacklogged() *Request {
@@ -373,7 +394,7 @@ func (w *Window) setBack(now time.Duration, r *Request) {
 	case w.hasRoom(now, r.place.Client): // It has only waited behind a flood.
 		w.send(now, r)
 		r.Tell(true)
-	case w.demand.isTooHigh:
+	case w.demand.IsTooHigh() && !w.IsBesideFlood(now, r.place.Client):
 		w.turnAway(now, r)
 	default:
 		w.line.Leave(&r.place)
@@ -384,7 +405,7 @@ func (w *Window) setBack(now time.Duration, r *Request) {
 
 func (w *Window) turnAway(now time.Duration, r *Request) {
 	w.remove(r)
-	w.demand.refusedAt = now
+	w.demand.Refuse()
 	r.Tell(false)
 }
 

@@ -61,6 +61,25 @@ func TestAnOverloadIsRefusedPromptlyAndCostsLittle(t *testing.T) {
 	})
 }
 
+// The service stands still for a moment in each second, as a database does for a checkpoint. Were each moment's queue
+// taken for a sign that the overload goes on, requests would be refused for good.
+func TestAnOverloadEndsThoughTheServiceKeepsStalling(t *testing.T) {
+	forEachModel(t, func(t *testing.T, m *model) {
+		m.patience = 3 * time.Second
+		for at := time.Duration(0); at < time.Minute; at += time.Second {
+			m.At(at, func() { m.compute(150*ms, func() {}) })
+		}
+		m.offer(0.6, 8*time.Second)
+		m.offer(2, 6*time.Second)
+		m.offer(0.6, 5*time.Second)
+		m.refusedAfter = nil
+		m.offer(0.6, 8*time.Second)
+		if len(m.refusedAfter) > 0 {
+			t.Errorf("%d are refused, over 5 s after the overload", len(m.refusedAfter))
+		}
+	})
+}
+
 func TestAFailoverAtFourFifthsOfCapacityIsSoonOver(t *testing.T) {
 	forEachModel(t, func(t *testing.T, m *model) {
 		if m.work != services["a slow lock"].work { // That has a test of its own.
@@ -135,9 +154,6 @@ func TestAnAppOnACrowdedMachineIsRefusedNothing(t *testing.T) {
 }
 
 func TestALagOfASecondOnACrowdedMachineGetsNobodyRefused(t *testing.T) {
-	if testkit.KnownBug(t, "are refused") {
-		return
-	}
 	m := newModel(service{cpu: 2 * ms, workers: 1000, work: 10 * ms, trips: near[:1]}, 0)
 	m.isCrowded = true
 	m.offer(0.32, 5*time.Second)
@@ -165,22 +181,8 @@ func TestAnAppThatBecomesSlowerGoesOnServingThoseWhoWait(t *testing.T) {
 
 func TestAFloodGetsOnlyItsOwnRequestsRefused(t *testing.T) {
 	forEachModel(t, func(t *testing.T, m *model) {
-		began := floodBesideOthers(m)
-		if m.cpu == services["short of CPU"].cpu && m.isImpatient { // Its beginning has a test of its own.
-			began += 5 * time.Second
-		} else {
-			began += 3 * time.Second
-		}
-		expectOthersServed(t, m, began)
-	})
-}
-
-func TestAFloodThatSaturatesANodeGetsNoOtherRefusedAsItBegins(t *testing.T) {
-	if !testkit.KnownBug(t, "refusals were others'") {
-		m := newModel(services["far away"], 0)
-		m.isImpatient = true
 		expectOthersServed(t, m, floodBesideOthers(m))
-	}
+	})
 }
 
 // floodBesideOthers returns when the flood began.
@@ -207,7 +209,7 @@ func expectOthersServed(t *testing.T, m *model, from time.Duration) {
 }
 
 func TestAWindowThatOnlyPollsKeepFullIsLifted(t *testing.T) {
-	w, refused := New(ReadDelay), new(Request)
+	w, refused := New(), new(Request)
 	w.Enter(0, refused, "first")
 	w.Leave(0, refused, Outcome{Fate: Refused})
 	for now := time.Duration(0); w.IsOn(); now += 10 * ms {

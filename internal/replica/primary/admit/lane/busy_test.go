@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // forEachSeed runs a test with the seeds that follow -seed.
@@ -37,14 +35,7 @@ func TestAnAppOnAStarvedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
 }
 
 func TestAnAppOnAVeryStarvedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
-	if testkit.KnownBug(t, "requests were refused") {
-		return
-	}
-	for seed := range uint64(24) {
-		if refused := refusedOnACrowdedMachine(seed, 810); refused > 0 {
-			t.Fatalf("seed %d: %d requests were refused", seed, refused)
-		}
-	}
+	forEachSeed(t, func(seed uint64) int { return refusedOnACrowdedMachine(seed, 810) })
 }
 
 func refusedOnACrowdedMachine(seed uint64, worstLagMillis int) (refused int) {

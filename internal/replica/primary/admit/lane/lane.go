@@ -9,15 +9,16 @@
 // Is the queue a backlog or an overload? A backlog shrinks while the app works, and
 // its requests may wait for up to [MaxWait]. An overload does not, and then no request
 // waits for longer than [OverloadWait], so that those which are served still have clients.
-// See trend.go. A queue that grows only because the app is slow for a while is a backlog too. See slowdown.go.
+// See package demand.
 //
-// The package is pure: it reads no clock and starts no goroutine. Times are on any monotonic clock.
+// The package is pure: it reads no clock and starts no goroutine. Times are on a clock that starts with the lane.
 package lane
 
 import (
 	"math"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/fair/demand"
 	"github.com/driftwell/driftwell/internal/fair/line"
 )
 
@@ -26,12 +27,14 @@ const Never = time.Duration(math.MaxInt64)
 
 const (
 	// MaxWait is how long a request may wait in a backlog. It must outlast a failover's.
-	MaxWait = 10 * time.Second
+	MaxWait = demand.MaxWait
 	// In an overload, newcomers are refused while the oldest request has waited for more than targetWait,
 	// in a share that grows with its wait. None waits for longer than OverloadWait, which must be
 	// below most clients' patience.
 	targetWait   = 50 * time.Millisecond
 	OverloadWait = 250 * time.Millisecond
+	// slowdownTimeInApp is how long requests may take in an app that is slow for a while.
+	slowdownTimeInApp = time.Second
 	// MaxWaiting bounds the queue.
 	MaxWaiting = 32 << 10
 	// maxOfClient leaves room in the app beside a client whose requests all hang there.
@@ -50,11 +53,15 @@ type Ticket[T any] struct {
 
 // Lane is a queue in front of an app. It is not safe for concurrent use.
 type Lane[T any] struct {
-	waiting  *line.Line[*Ticket[T]]
-	newest   *Ticket[T] // the last to be enqueued, if it still waits
-	limit    limit[T]
-	trend    trend
-	slowdown slowdown
+	waiting *line.Line[*Ticket[T]]
+	newest  *Ticket[T] // the last to be enqueued, if it still waits
+	limit   limit[T]
+	demand  demand.Judge
+	flood   line.Flood
+	// emptyAt is when a request last found no queue.
+	emptyAt time.Duration
+	// A backlog is expected until backlogUntil.
+	backlogUntil time.Duration
 	// refusalsDue adds up the share of each newcomer that is to be refused.
 	refusalsDue float64
 	// greediest had the most requests in the app when it was last given a place.
@@ -69,9 +76,13 @@ func New[T any](deadline time.Duration) *Lane[T] {
 // Enqueue adds a request, and reports false if it is refused instead.
 func (c *Lane[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
 	c.judge(now)
-	c.slowdown.arrive(now, c.waiting.Len())
+	c.demand.Arrive()
+	c.flood.Note(now, t.Client)
+	if c.waiting.Len() == 0 {
+		c.emptyAt = now
+	}
 	if c.isFull(t.Client) || c.refusesEarly(now, t.Client) {
-		c.noteRefusal(now)
+		c.demand.Refuse()
 		return false
 	}
 	t.place, c.newest = line.Place[*Ticket[T]]{Request: t, Client: t.Client, Arrived: t.Arrived}, t
@@ -84,15 +95,10 @@ func (c *Lane[T]) isFull(client string) bool {
 	return c.waiting.Len() >= MaxWaiting || c.waiting.Len() >= MaxWaiting-MaxWaiting/16 && c.waiting.Crowds(client)
 }
 
-func (c *Lane[T]) noteRefusal(now time.Duration) {
-	c.trend.refused++
-	c.slowdown.refuse(now)
-}
-
 // refusesEarly spreads refusals evenly, which tells gateways to slow down before the queue is too long.
 // It goes by the queue that the client would join, so a flood gets only its own requests refused.
 func (c *Lane[T]) refusesEarly(now time.Duration, client string) bool {
-	if !c.trend.overloaded {
+	if !c.demand.IsTooHigh() || c.isOwedRoom(now, client) {
 		return false
 	}
 	ahead := c.waiting.Ahead(client)
@@ -109,7 +115,7 @@ func (c *Lane[T]) refusesEarly(now time.Duration, client string) bool {
 
 // Dequeue takes back a request that is still waiting, because its client has left.
 func (c *Lane[T]) Dequeue(t *Ticket[T]) {
-	c.trend.abandonment.left++
+	c.demand.Leave(false)
 	c.remove(t)
 }
 
@@ -123,7 +129,6 @@ func (c *Lane[T]) noteGone(t *Ticket[T]) {
 	if c.newest == t {
 		c.newest = nil
 	}
-	c.trend.emptied = c.trend.emptied || c.waiting.Len() == 0
 }
 
 // Next returns a request that is now admitted or refused, or nil if there is none.
@@ -135,9 +140,11 @@ func (c *Lane[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted boo
 	}
 	c.judge(now)
 	switch t = c.waiting.Next().Request; {
+	case now >= c.refusalAt() && open && c.isOwedRoom(now, c.waiting.Oldest().Client):
+		t = c.waiting.Oldest().Request
 	case now >= c.refusalAt():
 		t = c.waiting.Oldest().Request
-		c.noteRefusal(now)
+		c.demand.Refuse()
 		c.remove(t)
 		return t, false
 	case !open, c.isHogged():
@@ -150,9 +157,6 @@ func (c *Lane[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted boo
 		// Those at the head are likely to be of the kind that fills the app.
 		t = c.newest
 	}
-	c.slowdown.serve()
-	c.trend.served++
-	c.trend.abandonment.served++
 	c.waiting.Serve(&t.place)
 	c.noteGone(t)
 	c.limit.admit(now, t)
@@ -168,6 +172,13 @@ func (c *Lane[T]) hasRoomBesideGreediest(client string) bool {
 	all, greedy := len(c.limit.running), c.waiting.Serving(c.greediest)
 	isHanging := greedy > max(c.limit.allowed, usualLimit)
 	return isHanging && client != c.greediest && all-greedy < c.limit.allowed && all < MaxRunning
+}
+
+// isOwedRoom reports whether a client would be refused only because another floods the app. Its request then goes
+// beyond the limit instead.
+func (c *Lane[T]) isOwedRoom(now time.Duration, client string) bool {
+	others := len(c.limit.running) - c.waiting.Serving(c.flood.Client())
+	return c.flood.IsBeside(now, client) && others < c.limit.allowed && len(c.limit.running) < MaxRunning
 }
 
 // isHogged reports whether the client whose turn it is has all that one may have inside the app.
@@ -187,35 +198,37 @@ func (c *Lane[T]) NextAt(open bool) time.Duration {
 }
 
 func (c *Lane[T]) refusalAt() time.Duration {
-	if c.trend.overloaded {
+	if c.demand.IsTooHigh() {
 		return c.waiting.Oldest().Arrived + OverloadWait
 	}
 	return c.waiting.Oldest().Arrived + MaxWait
 }
 
-func (c *Lane[T]) judge(now time.Duration) {
-	c.trend.update(now, c.waiting.Len(), c.limit.doubling, c.slowdown.explains(now, c.waiting.Len()))
-}
+func (c *Lane[T]) judge(now time.Duration) { c.demand.Update(now, c.waiting.Len()) }
 
 // Finished notes that the app has answered a request.
 func (c *Lane[T]) Finished(now time.Duration, t *Ticket[T]) {
 	c.waiting.Done(&t.place)
-	c.limit.finished(now, t, c.bearableTime(now))
+	c.demand.Answer()
+	c.limit.finished(now, t, c.bearableTime())
 	// Gateways keep most of a backlog to themselves, so the queue here may be short, and only lasting.
 	waited := now - min(c.WaitingSince(), now)
-	isFarBehind := waited > slowdownTimeInApp || waited > 2*targetWait && now-c.slowdown.behind.began > slowdownTimeInApp
-	if isFarBehind && !c.trend.overloaded && c.slowdown.explains(now, c.waiting.Len()) {
-		c.limit.makeRoomFor(c.slowdown.proven)
+	isFarBehind := waited > slowdownTimeInApp || waited > 2*targetWait && now-c.emptyAt > slowdownTimeInApp
+	if isFarBehind && c.isSlowdown() {
+		c.limit.makeRoomFor(max(c.demand.Best(), c.demand.Offered()))
 	}
 }
 
+// isSlowdown reports whether any queue is down to the app or its host, and not to the demand.
+func (c *Lane[T]) isSlowdown() bool { return !c.demand.IsTooHigh() && !c.demand.IsRising() }
+
 // bearableTime is how long requests may take in the app, before it is given fewer than the usual number.
 // Outside an overload, throughput follows the demand and the host, so it does not show that fewer would do.
-func (c *Lane[T]) bearableTime(now time.Duration) time.Duration {
+func (c *Lane[T]) bearableTime() time.Duration {
 	switch {
-	case c.trend.overloaded:
+	case c.demand.IsTooHigh():
 		return 0
-	case c.slowdown.explains(now, c.waiting.Len()):
+	case c.isSlowdown():
 		return slowdownTimeInApp
 	}
 	return OverloadWait
@@ -224,6 +237,7 @@ func (c *Lane[T]) bearableTime(now time.Duration) time.Duration {
 // Withdraw ends an admitted request that says nothing of the app's speed.
 func (c *Lane[T]) Withdraw(t *Ticket[T]) {
 	c.waiting.Done(&t.place)
+	c.demand.Answer()
 	c.limit.remove(t)
 }
 
@@ -243,8 +257,8 @@ func (c *Lane[T]) MissedDeadline() { c.limit.restart() }
 // ExpectBacklog notes that the app has stood still and may be cold, so that
 // for a while a queue that grows is no sign of an overload.
 func (c *Lane[T]) ExpectBacklog(now time.Duration) {
-	c.trend.excuse(now)
-	c.slowdown = slowdown{trial: span{began: now}, behind: span{began: now}}
+	c.demand.Excuse(now)
+	c.backlogUntil = now + demand.WarmUp
 }
 
 // Backlogged reports whether requests are queued while a backlog is expected.
@@ -253,12 +267,12 @@ func (c *Lane[T]) Backlogged(now time.Duration) bool {
 }
 
 // BacklogExpected reports whether the last [Lane.ExpectBacklog] still holds.
-func (c *Lane[T]) BacklogExpected(now time.Duration) bool { return now < c.trend.excusedUntil }
+func (c *Lane[T]) BacklogExpected(now time.Duration) bool { return now < c.backlogUntil }
 
 // Overloaded reports whether requests arrive faster than the app can ever serve them.
 func (c *Lane[T]) Overloaded(now time.Duration) bool {
 	c.judge(now)
-	return c.trend.overloaded
+	return c.demand.IsTooHigh()
 }
 
 // ServiceTime returns a moving average of the time in the app.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/fair/demand"
 )
 
 var seed = flag.Uint64("seed", 1, "of the model's arrivals and times")
@@ -84,7 +84,7 @@ func TestAQueueThatOnlyItsClientsLeavingKeepsShortIsAnOverload(t *testing.T) {
 	m := newModel(app{workers: 1, time: exponential(50 * ms)}, deadline, *seed)
 	m.patience = impatient
 	m.c.ExpectBacklog(0) // The queue reaches its length meanwhile.
-	if got := m.offer(1000, warmUp+2*time.Second); got.refused == 0 {
+	if got := m.offer(1000, demand.WarmUp+2*time.Second); got.refused == 0 {
 		t.Errorf("at 50 times capacity: %v", got)
 	}
 }
@@ -141,9 +141,6 @@ func TestVerySlowAppsSettleWithEverySeed(t *testing.T) {
 
 // The queue inside the app and the one outside it both fill before an overload is found.
 func TestASlowLockStaysQuickInItsFirstOverloadWithEverySeed(t *testing.T) {
-	if testkit.KnownBug(t, `p99 1\.\d+s`) {
-		return
-	}
 	for seed := range uint64(24) {
 		m := newModel(apps["one slow lock"], deadline, seed)
 		m.offer(40, time.Minute)

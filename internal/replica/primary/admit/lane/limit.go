@@ -21,6 +21,8 @@ const (
 	// An app that is full and finishes nothing is given one more request after a time between these.
 	minProbeGap, maxProbeGap = 200 * time.Millisecond, 2 * time.Second
 
+	// A round lasts for interval at least. The gap between responses is averaged over leastSamples.
+	interval, leastSamples = 100 * time.Millisecond, 6
 	// A round has this many responses, the limit changes by this factor, and it rests for this many rounds.
 	roundAnswers = 128
 	step         = 1.5
@@ -38,8 +40,6 @@ const (
 type limit[T any] struct {
 	allowed  int
 	deadline time.Duration
-	// doubling is set while the app is showing that it can take far more.
-	doubling bool
 	// parallel is set once more requests have been seen to raise throughput. Until then the limit falls in larger steps.
 	parallel bool
 	// fellTooFar is set from a fall that cost throughput until the next rest, which lasts for rest more rounds.
@@ -158,7 +158,7 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 	gain, fell := r.gainOver(l.lastRound)
 	least := max(min(r.throughput()*harmlessTime.Seconds(), usualLimit), minLimit)
 	meanTime := r.meanTime()
-	l.doubling, l.bestTime = false, min(cmp.Or(l.bestTime, meanTime), meanTime)
+	l.bestTime = min(cmp.Or(l.bestTime, meanTime), meanTime)
 	l.parallel = l.parallel || gain > 0.8
 	switch gains := gain >= 0.3; {
 	case meanTime > l.deadline/3:
@@ -181,7 +181,7 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 			l.rest, l.fellTooFar, l.bestTime = restRounds, false, meanTime
 		}
 	case gain > 0.8:
-		next, l.doubling = 2*next, l.allowed < MaxRunning
+		next *= 2
 	default:
 		next *= step
 	}
@@ -229,6 +229,6 @@ func (r round) gainOver(last round) (gain float64, fell bool) {
 }
 
 func (l *limit[T]) restart() {
-	l.allowed, l.usualGap, l.doubling, l.rest = 1, maxProbeGap/4, false, 0
+	l.allowed, l.usualGap, l.rest = 1, maxProbeGap/4, 0
 	l.round, l.lastRound = round{}, round{}
 }
