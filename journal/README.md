@@ -173,6 +173,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Where the time goes](where-the-time-goes.md) | At full size, what do requests wait for, and what are the machines doing? |
 | [Checks that could not fail](checks-that-could-not-fail.md) | Which scenarios were weaker than their promises, and which have been seen to fail since? |
 | [Limits that weakened a promise](weakened-promises.md) | What the documents once subtracted from the promises, and what became of each limit. |
+| [One judge of demand](demand.md) | Why did an overload never end on a busy core, and what does a refusal cost? |
 | [Speed beside 0.4.0](speed-beside-0.4.0.md) | On a quiet machine, what got faster since that release, and what got slower? |
 | [Measuring 0.3.0](measuring-0.3.0.md) | Which targets does the release miss, and why? |
 | [The figures of 0.3.0](figures-by-run.md) | What did each run measure? |

@@ -14,4 +14,4 @@
 **What is left.** Polls that are all left within ten seconds, at 200 a second, are taken for an overload, as before.
 And where a node that is short of CPU adds a second to every request, whatever their number, the window refuses half of them. It cannot tell that from a queue, and the old throttle did not try.
 
-**Tests.** `TestLongPollsInAnIdleAppAreNoQueue`, `TestAnOutagesBacklogIsNotRefusedBecauseTheAppBeginsCold`, `TestTwoShortOutagesAreNotTakenForOneLongOne`. `TestALagOfASecondOnACrowdedMachineGetsNobodyRefused` is an expected failure.
+**Tests.** `TestLongPollsInAnIdleAppAreNoQueue`, `TestAnOutagesBacklogIsNotRefusedBecauseTheAppBeginsCold`, `TestTwoShortOutagesAreNotTakenForOneLongOne`. `TestALagOfASecondOnACrowdedMachineGetsNobodyRefused` was [fixed later](../demand.md).
