@@ -16,14 +16,15 @@ import (
 
 // fill has a throttle refuse the usual client's requests for the rest of the test.
 func fill(t *testing.T, full *throttle) {
-	client := Proxies{}.clientOf(request(http.MethodGet, "/", ""))
-	first, _ := full.enter(t.Context(), client)
+	r := request(http.MethodGet, "/", "").WithContext(t.Context())
+	client := Proxies{}.clientOf(r)
+	first, _ := full.enter(r, client)
 	first.end(t.Context(), excess(1))
 	var clients sync.WaitGroup
 	t.Cleanup(clients.Wait)
 	clients.Go(func() {
 		for notify.Sleep(t.Context(), ms) {
-			clients.Go(func() { _, _ = full.enter(t.Context(), client) })
+			clients.Go(func() { _, _ = full.enter(r, client) })
 		}
 	})
 	<-time.After(200 * ms)

@@ -132,7 +132,7 @@ func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttl
 		return nil, p
 	}
 	defer admitted.leave()
-	v.turn, p = throttle.enter(v.r.Context(), req.Client())
+	v.turn, p = throttle.enter(v.r, req.Client())
 	if p != nil {
 		return nil, p
 	}

@@ -36,6 +36,9 @@ type job struct {
 	client         string
 	due, done      time.Duration
 	refusals, sent int
+	// hash tells it from other jobs, and home is the gateway of its first attempt.
+	hash uint64
+	home int
 }
 
 type attempt struct {
@@ -60,6 +63,8 @@ type model struct {
 	// Clients leave an attempt after 0.3 to 3 s if they are impatient, and give up after patience.
 	isImpatient bool
 	patience    time.Duration
+	// staysHome sends most retries to the gateway of the first attempt.
+	staysHome bool
 
 	// There is no primary until upAt. The processor is busy until idleAt, and its host withholds it for stall in 100 ms.
 	upAt, idleAt, stall time.Duration
@@ -95,7 +100,7 @@ func newModel(s service, seed uint64) *model {
 func (m *model) schedule(share float64, length time.Duration, client string) {
 	gap := float64(time.Second) / (share * m.capacity())
 	for at := m.Now; at < m.Now+length; at += time.Duration(m.rng.ExpFloat64() * gap) {
-		j := &job{client: client, due: at, done: Never}
+		j := &job{client: client, due: at, done: Never, hash: uint64(len(m.jobs))}
 		if client == "" {
 			j.client = fmt.Sprint(m.rng.IntN(1000))
 		}
@@ -114,8 +119,13 @@ func (m *model) offer(share float64, length time.Duration) time.Duration {
 
 func (m *model) try(j *job) {
 	at := m.rng.IntN(len(m.gateways))
+	if j.sent == 0 {
+		j.home = at
+	} else if m.staysHome && m.rng.Float64() < 0.6 {
+		at = j.home
+	}
 	w := m.gateways[at]
-	a := &attempt{job: j, gateway: w, trip: m.trips[at], began: m.Now, request: new(Request)}
+	a := &attempt{job: j, gateway: w, trip: m.trips[at], began: m.Now, request: &Request{Hash: j.hash}}
 	j.sent++
 	if w.IsFull(m.Now, j.client) {
 		w.Refuse(m.Now, j.client)
@@ -168,6 +178,7 @@ func (m *model) abandon(a *attempt) {
 	a.isOver = true
 	m.charge(a, m.cpu/4)
 	m.retry(a.job, m.backoff(a.job))
+	a.gateway.NoteLeaver(m.Now, a.hash)
 	if a.gateway.Cancel(a.request) {
 		return
 	}

@@ -7,7 +7,8 @@
 //   - Clients take turns (package line), and one that has less than an equal share of the window does not wait at all.
 //     One that sends most of the requests gives way to all others, even to those of other gateways.
 //   - A request that has waited for long joins the backlog, which gets the room that new requests leave. So after a
-//     failover, waits are normal again as soon as the service is back, and not only when the backlog is gone.
+//     failover, waits are normal again as soon as the service is back, and not only when the backlog is gone. The
+//     retry of a request that was left joins it at once (leavers.go).
 //   - If demand has outgrown the service (package demand), there is no backlog. The excess is refused as it arrives.
 //
 // The package is pure: it reads no clock and starts no goroutine. Nothing in it is safe for concurrent use.
@@ -63,6 +64,8 @@ const (
 type Request struct {
 	// Tell is given the decision on a request that has had to wait. It may neither block nor call the Window.
 	Tell func(admitted bool)
+	// Hash is the same for a request and its retries, and seldom for others. See [Window.HasLeavers].
+	Hash uint64
 
 	place  line.Place[*Request]
 	stage  stage
@@ -79,9 +82,10 @@ type Window struct {
 	// inFlight also has those that count no longer.
 	inFlight int
 
-	limit  limit
-	demand demand.Judge
-	flood  line.Flood
+	limit   limit
+	demand  demand.Judge
+	flood   line.Flood
+	leavers leavers
 
 	isOn bool
 	// neededAt is when it last kept a request waiting or out, and provenAt when the last sign of a queue beyond it came.
@@ -145,6 +149,10 @@ func (w *Window) Enter(now time.Duration, r *Request, client string) bool {
 	w.flood.Note(now, client)
 	w.demand.Arrive()
 	r.place = line.Place[*Request]{Request: r, Client: client, Arrived: now}
+	if w.leavers.has(now, r.Hash) && !w.IsOverloaded() && !w.takesBacklog(now, r) {
+		w.backlogOne(r)
+		return false
+	}
 	if w.hasRoom(now, client) {
 		w.send(now, r)
 		return true
@@ -294,7 +302,7 @@ func (w *Window) advance(now time.Duration) {
 }
 
 // Lift lets all requests go, at the next [Window.Tick].
-func (w *Window) Lift() { w.isOn = false }
+func (w *Window) Lift() { w.isOn, w.leavers = false, nil }
 
 // IsPilingUp reports whether many requests are in flight, and a service that was answering promptly has just stopped.
 // One that takes longer is left out, since each trip that a window adds would cost it much.
@@ -398,9 +406,13 @@ func (w *Window) setBack(now time.Duration, r *Request) {
 		w.turnAway(now, r)
 	default:
 		w.line.Leave(&r.place)
-		r.stage, w.backlog = backlogged, append(w.backlog, r)
-		w.backlogged++
+		w.backlogOne(r)
 	}
+}
+
+func (w *Window) backlogOne(r *Request) {
+	r.stage, w.backlog = backlogged, append(w.backlog, r)
+	w.backlogged++
 }
 
 func (w *Window) turnAway(now time.Duration, r *Request) {

@@ -108,6 +108,27 @@ func failOverAtFourFifths(t *testing.T, m *model) {
 	}
 }
 
+// As on real nodes of one core, the lost node's clients go to the two that are left, and the new primary begins cold.
+// The retries of the backlog and the new requests are then more than it can serve for several seconds.
+func TestTheRetriesOfABacklogDoNotPassForNewRequests(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		m := newModel(service{cpu: ms, workers: 8, work: ms, trips: []time.Duration{0, 20 * ms}}, seed)
+		m.isImpatient, m.staysHome = true, true
+		m.offer(0.8, 8*time.Second)
+		m.failOver(time.Second)
+		m.stall = 25 * ms
+		m.At(m.Now+3*time.Second, func() { m.stall = 0 })
+		fault := m.offer(0.8, 15*time.Second)
+		m.RunUntil(m.Now + MaxWait)
+		after, worst := m.normalAfter(fault, 15*time.Second, 200*ms), m.wait(1, fault, m.Now)
+		if after > 5*time.Second || worst > m.patience || len(m.refusedAfter) > 0 {
+			t.Errorf("seed %d: waits are normal after %v, the worst is %v, and %d are refused",
+				seed, after, worst, len(m.refusedAfter))
+		}
+	}
+}
+
 func TestAHostThatWithholdsAThirdGetsNobodyRefused(t *testing.T) {
 	forEachModel(t, func(t *testing.T, m *model) {
 		m.offer(0.5, 10*time.Second)
