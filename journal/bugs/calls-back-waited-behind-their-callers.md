@@ -13,4 +13,4 @@ and those take the places that come free. A write that waits for another service
 the 48 clients got 104 writes a second, each within 0.5 s. It was not kept. It can double the writes that an app may be given at once, and shares that lane with the
 clients that it is meant to hold back. It has not been through the tests of overload.
 
-**Test.** `TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt`, an expected failure.
+**Test.** `TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt`. Calls back from other services now go beyond the limit, one for each request inside. `TestACallBackFromOutsideDoesNotQueueBehindTheWritesThatWaitForIt` is an expected failure.

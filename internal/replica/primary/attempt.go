@@ -40,6 +40,7 @@ func (p *Primary) attemptAt(req *exchange.Request) *attempt {
 	a := p.newAttempt()
 	t := &a.Ticket
 	t.Write, t.Client, t.MayPoll = req.Write, req.Client(), !req.Write || req.Method == http.MethodGet
+	t.MayBeAwaited = isInner(t.Client)
 	t.Path, _, _ = strings.Cut(req.URI, "?")
 	files := min(maxStreamsAndPolls(p.cfg.Spec), p.cfg.Streams.MaxStreamsAndPolls())
 	t.SpareFiles = files - int64(p.streams.Len()+p.streams.Connections())

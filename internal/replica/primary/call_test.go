@@ -88,9 +88,17 @@ func TestADrainOfAServiceThatMayCallLeavesItsBacklogQueued(t *testing.T) {
 }
 
 func TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt(t *testing.T) {
-	if testkit.KnownBug(t, "the call back is held") {
-		return
+	callBackBehindWrites(t, (*rig).callBack)
+}
+
+// Nothing tells such a call back from any client's write.
+func TestACallBackFromOutsideDoesNotQueueBehindTheWritesThatWaitForIt(t *testing.T) {
+	if !testkit.KnownBug(t, "the call back is held") {
+		callBackBehindWrites(t, func(r *rig) *call { return r.post("hook", "/") })
 	}
+}
+
+func callBackBehindWrites(t *testing.T, sendHook func(*rig) *call) {
 	withRig(t, func(r *rig) {
 		r.useAService()
 		r.expect(r.get(), "0")
@@ -98,7 +106,7 @@ func TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt(t *testing.T) {
 			r.post(fmt.Sprint(i), "/slow")
 		}
 		synctest.Wait()
-		hook := r.callBack()
+		hook := sendHook(r)
 		<-time.After(100 * time.Millisecond)
 		if !notify.Closed(hook.done) {
 			r.t.Error("the call back is held")

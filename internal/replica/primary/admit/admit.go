@@ -46,6 +46,8 @@ type Ticket struct {
 	Key, Client, Path string
 	// AnyCopy marks a read that a reader could serve. It gives way to writes in an overload.
 	AnyCopy bool
+	// MayBeAwaited marks a request from another service, which the app may have called and be waiting for.
+	MayBeAwaited bool
 	// MayPoll marks a request that may be taken for a long poll.
 	MayPoll bool
 	// SpareFiles is how many connections the app can take beside its open streams, and still have some left for others.
@@ -109,7 +111,7 @@ func (c *Controller) lock(now time.Duration) time.Duration {
 func (c *Controller) Arrive(now time.Duration, t *Ticket) {
 	now = c.lock(now)
 	defer c.mu.Unlock()
-	t.slot = lane.Ticket[*Ticket]{Request: t, Client: t.Client, Arrived: now}
+	t.slot = lane.Ticket[*Ticket]{Request: t, Client: t.Client, MayBeAwaited: t.MayBeAwaited, Arrived: now}
 	c.noteClient(now, t)
 	switch {
 	case t.Write:

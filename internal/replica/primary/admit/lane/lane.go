@@ -45,6 +45,8 @@ const (
 type Ticket[T any] struct {
 	Request T
 	Client  string
+	// MayBeAwaited marks the one client for whose requests those inside the app may be waiting, as for a call back.
+	MayBeAwaited bool
 	// Arrived decides the order. AdmittedAt is set as the request leaves the queue for the app.
 	Arrived, AdmittedAt time.Duration
 
@@ -66,6 +68,8 @@ type Lane[T any] struct {
 	refusalsDue float64
 	// greediest had the most requests in the app when it was last given a place.
 	greediest string
+	// awaited is the client whose requests may be waited for, once it has sent one.
+	awaited string
 }
 
 // New returns a lane for an app that must answer each request within deadline.
@@ -78,6 +82,9 @@ func (c *Lane[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
 	c.judge(now)
 	c.demand.Arrive()
 	c.flood.Note(now, t.Client)
+	if t.MayBeAwaited {
+		c.awaited = t.Client
+	}
 	if c.waiting.Len() == 0 {
 		c.emptyAt = now
 	}
@@ -147,6 +154,8 @@ func (c *Lane[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted boo
 		c.demand.Refuse()
 		c.remove(t)
 		return t, false
+	case open && c.nextAwaited() != nil:
+		t = c.nextAwaited()
 	case !open, c.isHogged():
 		return nil, false
 	case c.limit.hasRoom(), c.hasRoomBesideGreediest(t.Client):
@@ -172,6 +181,18 @@ func (c *Lane[T]) hasRoomBesideGreediest(client string) bool {
 	all, greedy := len(c.limit.running), c.waiting.Serving(c.greediest)
 	isHanging := greedy > max(c.limit.allowed, usualLimit)
 	return isHanging && client != c.greediest && all-greedy < c.limit.allowed && all < MaxRunning
+}
+
+// nextAwaited returns a request that may go beyond the limit, because one of those inside may be waiting for it.
+func (c *Lane[T]) nextAwaited() *Ticket[T] {
+	inside := len(c.limit.running)
+	if c.awaited == "" || c.limit.hasRoom() || 2*c.waiting.Serving(c.awaited) >= inside || inside >= MaxRunning {
+		return nil
+	}
+	if next := c.waiting.Ahead(c.awaited); next != nil && next.Client == c.awaited {
+		return next.Request
+	}
+	return nil
 }
 
 // isOwedRoom reports whether a client would be refused only because another floods the app. Its request then goes
