@@ -304,19 +304,20 @@ func (w *Window) advance(now time.Duration) {
 // Lift lets all requests go, at the next [Window.Tick].
 func (w *Window) Lift() { w.isOn, w.leavers = false, nil }
 
-// IsPilingUp reports whether many requests are in flight, and a service that was answering promptly has just stopped.
+// IsPilingUp reports whether much work is in flight, and a service that was answering promptly has just stopped.
 // One that takes longer is left out, since each trip that a window adds would cost it much.
 func (w *Window) IsPilingUp(now time.Duration) bool {
 	silence := now - w.limit.answeredAt
 	isKnownToBeQuick := w.limit.answeredAt >= knownAfter && w.limit.ownTime < longDelay
-	return !w.isOn && w.inFlight >= manyRequests && isKnownToBeQuick && longDelay < silence && silence < silentAfter
+	isMuchWork := w.inFlight >= manyRequests/8 && time.Duration(w.inFlight)*w.limit.usualWork >= longDelay
+	return !w.isOn && (w.inFlight >= manyRequests || isMuchWork) && isKnownToBeQuick && longDelay < silence && silence < silentAfter
 }
 
 // ExpectBacklog turns the window on, so that the requests of an outage do not all reach the next primary at once.
 func (w *Window) ExpectBacklog(now time.Duration) {
 	w.turnOn(now)
 	w.demand.Excuse(now)
-	w.limit.strictUntil = now + strictFor
+	w.limit.strictUntil, w.limit.backlogUntil = now+strictFor, now+strictFor
 }
 
 func (w *Window) hasRoom(now time.Duration, client string) bool {

@@ -89,8 +89,11 @@ func TestAFailoverAtFourFifthsOfCapacityIsSoonOver(t *testing.T) {
 }
 
 func TestASlowAppsFailoverIsSoonOverThoughItsClientsLeave(t *testing.T) {
-	if !testkit.KnownBug(t, "waits are normal after") {
-		m := newModel(services["a slow lock"], 0)
+	if testkit.KnownBug(t, "waits are normal after") {
+		return
+	}
+	for seed := range uint64(24) {
+		m := newModel(services["a slow lock"], seed)
 		m.isImpatient = true
 		failOverAtFourFifths(t, m)
 	}
