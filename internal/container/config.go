@@ -46,6 +46,8 @@ func (c *Container) capabilities() []string {
 type Config struct {
 	// Name is the container's host name. It need not be unique.
 	Name string
+	// MeteredAs, if set, takes the place of Name in its samples.
+	MeteredAs string
 	// Tenant, if set, is who pays for it. All containers of a tenant are held to its [Shares].
 	Tenant string
 	Image  *image.Image

@@ -1,6 +1,7 @@
 package container
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ type meter struct {
 	unsampled map[Sample]time.Duration
 }
 
+func (c *Container) meteredName() string { return cmp.Or(c.config.MeteredAs, c.config.Name) }
+
 // takeCPU returns what a container has used since the last call. The caller holds the meter's lock.
 func (c *Container) takeCPU() time.Duration {
 	used := max(c.cgroup.CPUTime()-c.sampledCPU, 0) // Its group may be gone.
@@ -40,7 +43,7 @@ func (m *meter) closing(c *Container) {
 	if m.unsampled == nil {
 		m.unsampled = map[Sample]time.Duration{}
 	}
-	m.unsampled[Sample{Name: c.config.Name, Tenant: c.config.Tenant}] += c.takeCPU()
+	m.unsampled[Sample{Name: c.meteredName(), Tenant: c.config.Tenant}] += c.takeCPU()
 }
 
 // Sample describes every app that is running, or has closed since the last call, unless it dozes.
@@ -55,7 +58,7 @@ func (rt *Runtime) Sample() (samples []Sample) {
 		rt.meter.mu.Lock()
 		used := c.takeCPU()
 		rt.meter.mu.Unlock()
-		samples = append(samples, Sample{c.config.Name, c.config.Tenant, used, c.cgroup.HeldBytes()})
+		samples = append(samples, Sample{c.meteredName(), c.config.Tenant, used, c.cgroup.HeldBytes()})
 	}
 	rt.meter.mu.Lock()
 	defer rt.meter.mu.Unlock()

@@ -43,6 +43,8 @@ type Launcher struct {
 	// Release is the one that the image, the spec and the secrets belong to.
 	Release id.Release
 	Spec    spec.Spec
+	// Service is the spec's name, or an instance's own.
+	Service string
 	// Tenant owns the service, and is empty for the operator's.
 	Tenant id.Tenant
 	// Secrets are given to the containers as [spec.Spec.WithSecrets] says, and masked in the output.

@@ -72,7 +72,7 @@ func (l Launcher) describe(c spec.Sidecar) (container.Config, error) {
 		Name: c.Name, Aliases: c.Aliases, Image: img, FileSource: l.Image.Files(),
 		Command: c.Command, User: &user, WorkingDir: c.WorkingDir, Init: c.Init, Env: c.Env,
 		StopSignal: c.StopSignal, HealthCheck: container.HealthCheck(c.HealthCheck), MadeDirs: l.Spec.MadeInRoot(c),
-		NamedAtEth0: l.Spec.IsNamedAtEth0(c), NamedAtDetour: l.Spec.IsNamedAtDetour(c),
+		NamedAtEth0: l.Spec.IsNamedAtEth0(c), NamedAtDetour: l.Spec.IsNamedAtDetour(c), MeteredAs: l.Service,
 	}
 	if !c.IsScratch("/") {
 		config.RootScratch = c.RootScratch
