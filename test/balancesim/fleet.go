@@ -78,11 +78,16 @@ func (s *service) demand(cores float64) capacity.Demand {
 }
 
 func (s *service) placedAt(primary, backup *machine) capacity.Placement {
-	p := capacity.Placement{Primary: primary.name, Delay: rtt(s.home, primary.site)}
+	p := capacity.Placement{Primary: primary.name, Delay: s.writeDelay(primary)}
 	if backup != nil {
-		p.Backup, p.Delay = backup.name, p.Delay+rtt(primary.site, backup.site)
+		p.Backup, p.Delay = backup.name, p.Delay+rtt(primary.site, backup.site)/capacity.BackupDiscount
 	}
 	return p
+}
+
+// writeDelay is from the clients to the primary, and on to the nearest other site, which has a backup or a witness.
+func (s *service) writeDelay(primary *machine) time.Duration {
+	return rtt(s.home, primary.site) + rtt(primary.site, primary.site.near[1])
 }
 
 type fleet struct {

@@ -101,7 +101,7 @@ func (f *fleet) meanDelay() time.Duration {
 	var load, sum float64
 	for _, s := range f.services {
 		if s.cores > 0 {
-			load, sum = load+s.cores, sum+s.cores*float64(s.placedAt(s.primary, s.backup).Delay)
+			load, sum = load+s.cores, sum+s.cores*float64(s.writeDelay(s.primary))
 		}
 	}
 	return time.Duration(sum / load)

@@ -124,7 +124,7 @@ func (f *fleet) planAlone() {
 	for i := int(f.now/tick) % ticksPerLook; i < len(f.services); i += ticksPerLook {
 		s := f.services[i]
 		for _, m := range []*machine{s.primary, s.backup} {
-			if m == nil || !m.rings || s.change != nil {
+			if m == nil || !m.rings || s.change != nil || s.backup == nil {
 				continue
 			}
 			if move, found := f.member(s).BestMove(f.now, f.view, m.name, m.neighbours); found {
@@ -149,7 +149,7 @@ func (f *fleet) shed() {
 		members := func() []capacity.Member {
 			members := make([]capacity.Member, 0, len(m.members))
 			for _, s := range m.members {
-				if s.change == nil {
+				if s.change == nil && s.backup != nil {
 					members = append(members, f.member(s))
 				}
 			}

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -19,6 +20,30 @@ const (
 type Alarm struct {
 	crowded, ringing bool
 	since            time.Duration
+}
+
+// Crowded reports whether the node is too busy or too full, or would be after the loss of some site.
+func (a *Account) Crowded() bool {
+	_, afterLoss := a.WorstLoss()
+	return a.Pressure() > highPressure || afterLoss > highAfterLoss
+}
+
+// Pressed reports whether the node is so crowded now that its clients will soon feel it.
+func (a *Account) Pressed() bool { return a.Pressure() > highPressure }
+
+// Trouble says why a node with this account sheds.
+func (a *Account) Trouble() string {
+	if site, share := a.WorstLoss(); !a.Pressed() && share > highAfterLoss-relief {
+		return fmt.Sprintf("the loss of %s would take it to %.0f%% of its capacity", site, 100*share)
+	}
+	used, has, what := a.booked(), a.limits(), "disk"
+	switch a.Pressure() {
+	case used.Cores / has.Cores:
+		what = "CPU"
+	case used.MemoryBytes / has.MemoryBytes:
+		what = "memory"
+	}
+	return fmt.Sprintf("%.0f%% of its %s is in use", 100*a.Pressure(), what)
 }
 
 // Rings takes a look at the node's account, and reports whether it should shed.

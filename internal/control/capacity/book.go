@@ -60,7 +60,17 @@ func (b *Book) Reserve(now time.Duration, own Account, ask Ask) (granted bool) {
 	return granted
 }
 
-// Arrived ends a service's reservations, because its use now counts in the node's own account.
+// Expected returns what a service was said to use, by the latest ask that has yet to expire.
+func (b *Book) Expected(service string) (uses Resources) {
+	for _, r := range b.held {
+		if r.Ticket.Service == service {
+			uses = r.New.Uses
+		}
+	}
+	return uses
+}
+
+// Arrived ends a service's reservations, because its use now counts in the node's own account, or never will.
 func (b *Book) Arrived(service string) {
 	for i, r := range b.held {
 		b.held[i].arrived = r.arrived || r.Ticket.Service == service

@@ -58,8 +58,8 @@ func TestABackupGoesFartherOnlyWhenTheNearestWouldInheritTooMuch(t *testing.T) {
 	v, d := viewOf(node("a", 9, 0), node("near", 4, 0), node("far", 4, 0)), demand(1, 0)
 	lone, chosen := Placement{Primary: "a"}, ""
 	for range 9 {
-		to := Placement{"a", "near", 5 * time.Millisecond}
-		if far := (Placement{"a", "far", 15 * time.Millisecond}); Cost(v, d, lone, far) < Cost(v, d, lone, to) {
+		to := Placement{"a", "near", 5 * time.Millisecond / BackupDiscount}
+		if far := (Placement{"a", "far", 15 * time.Millisecond / BackupDiscount}); Cost(v, d, lone, far) < Cost(v, d, lone, to) {
 			to = far
 		}
 		v[to.Backup].Add(d.BackupCharge("a"))

@@ -19,7 +19,7 @@ const (
 	// or nodes are overloaded today to be safe from a loss that may never come.
 	risk, survivable = 1.0, 0.7
 	// delayPrice is for a millisecond added to the requests of one core. A sleeping service counts as idleCores.
-	delayPrice, idleCores = 0.05, 0.01
+	delayPrice, idleCores = 0.1, 0.01
 	// A move must gain movePrice, and a copy copyPrice more for each bytesPerCore. Lower prices move more for less.
 	movePrice, copyPrice = 0.005, 0.2
 	// doubt is the share by which the rise at the nodes that take on work is overstated, since loads are estimates.
@@ -29,6 +29,15 @@ const (
 	diskLimit = 0.9
 )
 
+// MaxDetour is the farthest that crowding sends a copy out of its way. Beyond it lies another region.
+const MaxDetour = 30 * time.Millisecond
+
+// BackupDiscount divides a backup's distance. A nearer witness commits in its place, so it is felt only after a failover.
+const BackupDiscount = 4
+
+// newcomer stands for a service of which nothing is known yet.
+var newcomer = Resources{Cores: 0.02, MemoryBytes: 32 << 20}
+
 // View holds the last account heard from each node that is up.
 type View map[id.Node]*Account
 
@@ -37,13 +46,16 @@ type Demand struct{ Primary, Backup Resources }
 
 // BackupCharge returns what the service puts on its backup's account, when its primary is at that site.
 func (d Demand) BackupCharge(primary id.Site) Charge {
-	return Charge{Uses: d.Backup, Inherits: d.Primary.Plus(-1, d.Backup), From: primary}
+	// A backup with a busy reader may use more than its primary.
+	more := d.Primary.Plus(-1, d.Backup)
+	return Charge{Uses: d.Backup, Inherits: Resources{max(more.Cores, 0), max(more.MemoryBytes, 0), 0}, From: primary}
 }
 
 // Placement says where a service's copies are. A copy that is lost or not yet made has no node.
 type Placement struct {
 	Primary, Backup id.Node
-	// Delay is the network's part in a write: from the clients to the primary, and on to the backup.
+	// Delay is the network's part in a write: from the clients to the primary, and on to its quorum.
+	// It includes the backup's distance, by [BackupDiscount].
 	Delay time.Duration
 }
 
@@ -88,16 +100,66 @@ func Cost(v View, d Demand, from, to Placement) float64 {
 	return cost
 }
 
+// asDelay returns the delay of each of a service's requests that costs as much as a price, up to a limit.
+func (d Demand) asDelay(price float64, limit time.Duration) time.Duration {
+	millis := price / (delayPrice * (d.Primary.Cores + idleCores))
+	return time.Duration(min(max(millis*float64(time.Millisecond), 0), float64(limit)))
+}
+
+// A toll is the part of [Cost] that comes from the accounts, as the delay that would cost as much. Founding, repair
+// and the planner each add it to the distances that they know. It is zero for a node that is not in the view.
+
+// FoundingToll is for a new service's primary. It is zero unless the node is crowded.
+func (v View) FoundingToll(node id.Node) time.Duration {
+	return v.tollIfCrowded(Demand{Primary: newcomer}, Charge{Uses: newcomer}, node, MaxDetour)
+}
+
+// BackupToll is for a new backup, whose primary is at a site. It is zero unless the node would then be crowded,
+// so a calm cluster's placement never depends on what has been measured. It is finite, since a repair must go somewhere.
+func (v View) BackupToll(d Demand, primary id.Site, node id.Node) time.Duration {
+	if d.Primary.Cores < newcomer.Cores {
+		d.Primary.Cores = newcomer.Cores // It may wake.
+	}
+	return BackupDiscount * v.tollIfCrowded(d, d.BackupCharge(primary), node, MaxDetour/BackupDiscount)
+}
+
+func (v View) tollIfCrowded(d Demand, c Charge, node id.Node, limit time.Duration) time.Duration {
+	a := v[node]
+	if a == nil || !a.With(c).Crowded() {
+		return 0
+	}
+	return d.asDelay(a.rise(Charge{}, c), limit)
+}
+
+// MoveToll is for a move of a service's primary. It keeps the planner from taking back what a node has shed.
+// It is zero if the service would be dominant there.
+func (v View) MoveToll(service string, d Demand, from, to id.Node) time.Duration {
+	source, target := v[from], v[to]
+	if source == nil || target == nil || from == to {
+		return 0
+	}
+	if target.Dominant == service || d.Primary.Cores >= dominance*(d.Primary.Cores+target.ServiceCores) {
+		return 0
+	}
+	role := Charge{Uses: Resources{Cores: d.Primary.Cores, MemoryBytes: d.Primary.MemoryBytes}}
+	// A primary that was shed is within MaxDetour of its users, so no greater toll is needed to keep it there.
+	return d.asDelay(target.rise(Charge{}, role)+source.rise(role, Charge{}), 2*MaxDetour)
+}
+
+// Lot returns the share of its usual weight that a node with such a toll has, in a lot between nodes that are equally
+// near. If all choices went to the cheapest, a burst of them would crowd that one before its account showed it.
+func Lot(toll time.Duration) float64 { return 1 / (1 + float64(toll)/float64(time.Millisecond)) }
+
 // rise returns how much the account's price goes up if one charge is replaced by another.
 func (a *Account) rise(old, next Charge) float64 {
-	before := a.booked()
+	before, limits := a.booked(), a.limits()
 	after := before.Plus(-1, old.Uses).Plus(1, next.Uses)
-	if next.Uses.DiskBytes > old.Uses.DiskBytes && after.DiskBytes > diskLimit*a.Capacity.DiskBytes {
+	if next.Uses.DiskBytes > old.Uses.DiskBytes && after.DiskBytes > diskLimit*limits.DiskBytes {
 		return math.Inf(1)
 	}
 	var space [16]Inheritance
 	inherits := inherit(inherit(append(space[:0], a.Inherits...), -1, old), 1, next)
-	return price(a.Capacity, after, inherits) - price(a.Capacity, before, a.Inherits)
+	return price(limits, after, inherits) - price(limits, before, a.Inherits)
 }
 
 // price is convex in each resource and scaled by its capacity, so the cheapest fleet has equal shares in use.

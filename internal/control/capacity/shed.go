@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,8 +24,10 @@ type Member struct {
 	Service   string
 	Demand    Demand
 	Placement Placement
-	// RestsUntil is [Rest] after the start of its last copy or move. It must follow the service from node to node.
-	RestsUntil time.Duration
+	// It may not move before RestsUntil, nor be copied before CopiesAfter. See [Rest].
+	RestsUntil, CopiesAfter time.Duration
+	// Allows, if it is set, reports whether the service may have a placement, in which a node is the target.
+	Allows func(to Placement, target id.Node) bool
 	// Delay returns [Placement.Delay] for other nodes.
 	Delay func(primary, backup id.Node) time.Duration
 }
@@ -41,20 +44,26 @@ type Move struct {
 // BestMove returns the move that gains most, of those that take the member's work off a node. There may be none.
 func (m Member) BestMove(now time.Duration, v View, off id.Node, neighbours []id.Node) (best Move, found bool) {
 	from := m.Placement
-	if now < m.RestsUntil || v[from.Primary] == nil || v[from.Backup] == nil {
+	if v[from.Primary] == nil || from.Backup != "" && v[from.Backup] == nil {
 		return best, false // A repair goes first.
+	}
+	if now < m.RestsUntil || v[off].Dominant == m.Service {
+		return best, false
 	}
 	for _, target := range neighbours {
 		var to Placement
 		switch {
 		case off == from.Primary && target == from.Backup:
 			to = Placement{Primary: target, Backup: off}
-		case from.holds(target):
+		case from.holds(target) || now < m.CopiesAfter:
 			continue
 		case off == from.Primary:
 			to = Placement{Primary: target, Backup: from.Backup}
 		default:
 			to = Placement{Primary: from.Primary, Backup: target}
+		}
+		if !v.canCompare(m.Demand, off, target) || m.Allows != nil && !m.Allows(to, target) {
+			continue
 		}
 		to.Delay = m.Delay(to.Primary, to.Backup)
 		if gain := -Cost(v, m.Demand, from, to); gain > best.Gain {
@@ -62,6 +71,16 @@ func (m Member) BestMove(now time.Duration, v View, off id.Node, neighbours []id
 		}
 	}
 	return best, found
+}
+
+// canCompare is false if the target would seem to have room only because what it has is not priced.
+func (v View) canCompare(d Demand, off, target id.Node) bool {
+	if v[target] == nil {
+		return false
+	}
+	here, there := v[off].Shared, v[target].Shared
+	isAwake := d.Primary.Cores > 0 || d.Primary.MemoryBytes > 0
+	return !isAwake || (here.Cores || !there.Cores) && (here.Memory || !there.Memory)
 }
 
 // Situation is what a node knows when it decides.
@@ -129,6 +148,7 @@ func (s *Shedder) Answered(now time.Duration, ticket Ticket, granted bool) (move
 func (s *Shedder) Done() { s.phase = idle }
 
 func (s *Shedder) shunTarget(now time.Duration) {
+	maps.DeleteFunc(s.shunned, func(_ id.Node, until time.Duration) bool { return now >= until })
 	if s.shunned == nil {
 		s.shunned = map[id.Node]time.Duration{}
 	}
