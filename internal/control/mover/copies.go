@@ -28,11 +28,26 @@ func (g Group) vacancy() (Node, bool) {
 		}
 	}
 	if len(g.Broken) > 0 {
-		if n, found := g.first(func(n Node) bool { return vacant(n) && g.wellLinked(n) }); found {
+		if n, found := g.cheapest(func(n Node) bool { return vacant(n) && g.wellLinked(n) }); found {
 			return n, true
 		}
 	}
-	return g.first(vacant)
+	return g.cheapest(vacant)
+}
+
+// cheapest returns the first node that fits, unless that is so crowded that another is the better choice.
+func (g Group) cheapest(fits func(Node) bool) (Node, bool) {
+	best, found := g.first(fits)
+	if !found || g.Crowding == nil || g.Crowding(best.Name) == 0 {
+		return best, found
+	}
+	least := best.RTT + best.Health.Drag() + g.Crowding(best.Name)
+	for _, n := range g.Nodes {
+		if distance := n.RTT + n.Health.Drag(); distance < least && fits(n) && distance+g.Crowding(n.Name) < least {
+			best, least = n, distance+g.Crowding(n.Name)
+		}
+	}
+	return best, true
 }
 
 // CannotRepair reports whether the group has lost a copy that it needs, and no node can take another.

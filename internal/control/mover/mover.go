@@ -59,6 +59,8 @@ type Plan struct {
 	Drop id.Node `json:"drop,omitempty"`
 	// Primary is to become the primary, once it has a copy.
 	Primary id.Node `json:"primary,omitempty"`
+	// Replaces is to stop holding its copy once all the rest is done. Until then the group may have one too many.
+	Replaces id.Node `json:"replaces,omitempty"`
 	// Forced moves the primary without waiting for commands, scheduled jobs or streamed writes that are overdue.
 	Forced bool `json:"forced,omitempty"`
 	// Reason is the planner's. It is empty if an operator asked.
@@ -138,6 +140,8 @@ type Group struct {
 	Crowded []id.Node
 	// IsNew says that the service or instance is still being made, which a client waits for.
 	IsNew bool
+	// Crowding, if it is set, is how much farther than it is a node counts for a new copy, because of its load.
+	Crowding func(id.Node) time.Duration
 	// Failed lists the steps that have just failed. They are passed over, so that none can hold up a repair.
 	Failed []Step
 }
@@ -175,6 +179,9 @@ type Step struct {
 // Next returns the step to take now.
 func Next(g Group) Step {
 	g.Nodes = g.nearestFirst(fromPrimary)
+	if replaced, _ := g.node(g.Plan.Replaces); replaced.Full {
+		g.MaxCopies++
+	}
 	voters := g.wantedVoters()
 	awaitsBusy := g.TransfereeBusy != "" && g.TransfereeBusyFor < AwaitBusyFor
 	g.TransfereeCold = g.TransfereeCold || awaitsBusy || g.AwaitsNearVoter()
@@ -223,7 +230,7 @@ func (g Group) Obstacle() string {
 		return "the group's repair comes first"
 	case slices.ContainsFunc(g.Nodes, func(n Node) bool { return n.Member && n.Draining && n.Down == 0 }):
 		return "a member is being drained"
-	case g.Plan != Plan{} && (g.Plan.Reason == "" || !added.Full):
+	case g.Plan != Plan{} && (g.Plan.Reason == "" || !added.Full || g.Plan.Replaces != ""):
 		return "another change is under way"
 	}
 	return ""
@@ -364,6 +371,8 @@ func (g Group) abandon([]Node) (Step, bool) {
 			step.Reason = fmt.Sprintf("%s is too busy to be the primary: %s", name, g.TransfereeBusy)
 		case name == g.Plan.Primary && g.missedNearVoter():
 			step.Reason = fmt.Sprintf("no voter near %s was ready within %v", name, ArrangeFor)
+		case !n.Full && g.Plan.Replaces != "" && !g.Redundant(): // or a repair there would wait for a planned copy's permit
+			step.Reason = "the group's repair comes first"
 		case !n.Full && !g.roomForCopy():
 			step.Reason = fmt.Sprintf("the service already has its %d full copies", g.MaxCopies)
 		case !n.Full && name != g.Plan.Add:
@@ -392,6 +401,13 @@ func (g Group) finish([]Node) (Step, bool) {
 		return Step{}, false
 	}
 	step := Step{Action: Finish, Reason: "the plan is carried out"}
+	if g.Plan.Replaces != "" {
+		// A failover may have made that copy the primary, and it then stays.
+		if g.Plan.Replaces != g.Primary {
+			step.Plan = Plan{Drop: g.Plan.Replaces, Reason: g.Plan.Reason}
+		}
+		return step, true
+	}
 	// A move that took the last place for a copy frees one, so that the next can be made.
 	if copies := g.count(Node.isFull); g.Plan.Add != "" && g.Plan.Primary != "" && copies >= g.MaxCopies && copies > g.F+1 {
 		for _, n := range g.Nodes {
