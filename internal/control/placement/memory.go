@@ -27,6 +27,9 @@ type Memory struct {
 
 	LastCopy time.Time `json:"last_copy,omitzero"`
 	LastMove time.Time `json:"last_move,omitzero"`
+	// LastShed is when a crowded node last had the service move, and LastRepair when a repair last began a copy.
+	LastShed   time.Time `json:"last_shed,omitzero"`
+	LastRepair time.Time `json:"last_repair,omitzero"`
 	// MoveCost is the seconds of waiting that recent moves have added, for each request a second
 	// that needed the primary. Measured is set once the last move has been counted in it.
 	MoveCost float64 `json:"move_cost,omitempty"`
@@ -59,6 +62,8 @@ func (m *Memory) forgetFuture(now time.Time) {
 	for _, t := range []*time.Time{&m.CentreSince, &m.Unsettled, &m.LastCopy, &m.LastMove, &m.Regretted} {
 		limit(t, now)
 	}
+	limit(&m.LastShed, now)
+	limit(&m.LastRepair, now)
 	limit(&m.AvoidUntil, now.Add(firstAvoid<<maxBounces))
 	limit(&m.Orders.HeldUntil, now.Add(HoldFor))
 	for site, paid := range m.Paid {
@@ -97,6 +102,9 @@ func (o Orders) Copied(now time.Time, site id.Site, added bool) Orders {
 	}
 	return o
 }
+
+// Holds reports whether the orders keep the primary or a copy at a site.
+func (o Orders) Holds(site id.Site) bool { return site == o.Pin || slices.Contains(o.Keep, site) }
 
 // Equal reports whether two sets of orders say the same.
 func (o Orders) Equal(other Orders) bool {

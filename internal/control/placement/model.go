@@ -27,7 +27,7 @@ func newModel(s *survey, rates []Demand) *model {
 	m := &model{network: s.Network, rates: rates, total: sum(rates), primary: make([]float64, len(rates)), pin: s.pin}
 	m.weakReads = s.WeakReads
 	for site := range m.primary {
-		m.primary[site] = m.primaryAt(site, s.commit[site]) + m.total.trips()*s.handicap(site)
+		m.primary[site] = m.primaryAt(site, s.commit[site]) + m.total.trips()*(s.handicap(site)+s.toll(site))
 	}
 	return m
 }
@@ -39,6 +39,14 @@ func (s *survey) handicap(site int) float64 {
 		return 0
 	}
 	return (limp.PrimaryDelay(n.Health.Forecast) - limp.PrimaryDelay(own)).Seconds()
+}
+
+// toll is [Node.Toll] in seconds, for the node that would be a site's primary.
+func (s *survey) toll(site int) float64 {
+	if n := cmp.Or(s.holder[site], s.vacancy[site]); n != nil {
+		return n.Toll.Seconds()
+	}
+	return 0
 }
 
 // primaryAt is what the requests that need the primary cost, if it is at a site with that round trip to its quorum.
@@ -67,7 +75,7 @@ func (m *model) forMove(s *survey) *model {
 		if site != s.primary && s.holder[site].Health.Ails() { // or the primary would go there only to flee
 			added = delay(site)
 		}
-		now.primary[site] = m.primaryAt(site, s.commitNow[site]) + m.total.trips()*added
+		now.primary[site] = m.primaryAt(site, s.commitNow[site]) + m.total.trips()*(added+s.toll(site))
 	}
 	return &now
 }

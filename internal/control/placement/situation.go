@@ -46,6 +46,8 @@ type Node struct {
 	Away   bool
 	Free   Resources
 	Health limp.Health
+	// Toll is the delay that other services' load there is worth, against the primary's node. See package capacity.
+	Toll time.Duration
 }
 
 // Situation is all that a planner is told.
@@ -186,11 +188,14 @@ func (s *survey) isBetterVacancy(n *Node, site int) bool {
 	return roomier(n, best)
 }
 
-// roomier prefers a node that is clearly calmer, then a witness, which has the log already, and then whole idle CPUs.
+// roomier prefers a node that is clearly calmer or less crowded, then a witness, which has the log already, and then whole idle CPUs.
 func roomier(a, b *Node) bool {
 	const clearly = 0.04
 	if calmerBy := b.Health.Risk() - a.Health.Risk(); math.Abs(calmerBy) >= clearly {
 		return calmerBy > 0
+	}
+	if cheaperBy := b.Toll - a.Toll; cheaperBy.Abs() >= time.Millisecond {
+		return cheaperBy > 0
 	}
 	return cmp.Or(cmp.Compare(a.Holds, b.Holds), cmp.Compare(int(a.Free.CPUs), int(b.Free.CPUs)), cmp.Compare(a.Free.DiskBytes, b.Free.DiskBytes)) > 0
 }

@@ -55,6 +55,9 @@ func (m *Memory) spell(now time.Time) time.Duration {
 // of the region that it has gone to is exempt, unless it has already shifted again.
 func (p *Planner) whyTooSoon(s *survey, site int) string {
 	m := &p.Memory
+	if left := calm - s.Now.Sub(m.LastShed); left > 0 && !s.opens(site) {
+		return fmt.Sprintf("a crowded node has just moved it, so the next copy waits %v", left.Round(time.Second))
+	}
 	left := min(calm-s.Now.Sub(m.LastCopy), settled-s.Now.Sub(m.CentreSince))
 	// A shift takes some seconds to show, so a copy from just before it counts.
 	if left <= 0 || m.Unsettled.IsZero() || m.Unsettled.Sub(m.LastCopy) > shortestStay {
