@@ -124,7 +124,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Storms](storms.md) | How do 500 wakes, or a restart of all nodes, leave the services in use alone? |
 | [Dozing](dozing.md) | How does an idle app answer at once, however slowly it starts? |
 | [Seventy nodes on one kernel](many-nodes.md) | How do the kernel's programs tell a killing, with no place on a tracepoint? |
-| [Balancing a fleet](balancing.md) | Who should choose what leaves a crowded machine? Simulated, and not yet run by nodes. |
+| [Balancing a fleet](balancing.md) | Who should choose what leaves a crowded machine? |
 | [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Stock kernels](stock-kernels.md) | What differs on the kernels that users have, and how does a node find out? |

@@ -33,7 +33,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - [After a power cut, one node that stays down stops all new keys](bugs/a-power-cut-and-a-lost-node-stop-new-keys.md).
   So did a failover after a power cut and then a rolling restart, in 2 of 15 runs in virtual time.
-- [Busy instances stay on a machine that they saturate](bugs/busy-instances-crowd-one-machine.md): `TestSomeBusyInstancesLeaveAMachineThatTheyCrowd`. To try: let the node choose which one leaves.
 - [A failover after a power cut that has healed](bugs/a-healed-power-cut-stopped-new-keys-later.md) can stop new keys too, and so does [one of only 2f+1 sites](bugs/one-site-down-of-three-refused-new-keys.md).
 - A census after a doubtful restart can make ready a founding that had more than f voters and has since lost its quorum for good. That key gets 503 until `recover` or `delete --force`.
   Its survivors cannot show that it never answered. They could if every member saved the ready record before the first request, which would cost each new key a round trip and a sync.

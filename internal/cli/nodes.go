@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/capacity"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -34,7 +35,7 @@ func newNodeSubcommands() []*cobra.Command {
 }
 
 func newNodesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, and whether they answer", Args: exactArgs()}
+	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, whether they answer, and how full they are", Args: exactArgs()}
 	wait := cmd.Flags().Bool("wait", false, "first wait until all nodes are up and all services fully redundant, so that one node can be restarted")
 	return withResult(cmd, printNodes, func(ctx context.Context, client *admin.Client, _ []string) ([]admin.NodeStatus, error) {
 		if *wait {
@@ -58,11 +59,12 @@ func newNodesCommand() *cobra.Command {
 func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
 	var rows [][]string
 	for _, n := range nodes {
-		rows = append(rows, []string{
+		rows = append(rows, append([]string{
 			string(n.Name), string(n.Site), yesOrNo(n.Up), yesOrNo(n.Draining), yesOrNo(n.Signer), fmt.Sprintf("%.1fms", n.RTTMillis), n.Gateway, n.Addr, n.Version,
-		})
+		}, accountCells(n.Account)...))
 	}
-	err := printTable(cmd, []string{"NAME", "SITE", "UP", "DRAINING", "SIGNER", "RTT", "GATEWAY", "PEER", "VERSION"}, rows)
+	header := []string{"NAME", "SITE", "UP", "DRAINING", "SIGNER", "RTT", "GATEWAY", "PEER", "VERSION"}
+	err := printTable(cmd, append(header, "CPU", "MEMORY", "DISK", "IF-SITE-LOST"), rows)
 	for _, n := range nodes {
 		if n.Problem != "" {
 			note(cmd, "%s is down: %s", n.Name, printable(n.Problem))
@@ -74,6 +76,30 @@ func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
 		}
 	}
 	return err
+}
+
+// accountCells gives the shares of a node's CPU, memory and disk in use, and the worst that a site's loss would make of them.
+func accountCells(a *capacity.Account) []string {
+	if a == nil {
+		return []string{"-", "-", "-", "-"}
+	}
+	share := func(used, of float64, shared bool) string {
+		text := fmt.Sprintf("%.0f%%", 100*used/max(of, 1e-9))
+		if shared {
+			text += "(shared)"
+		}
+		return text
+	}
+	unshared, used, loss := *a, a.Used.Plus(1, a.Reserved), "-"
+	unshared.Shared = capacity.Shared{}
+	if site, after := unshared.WorstLoss(); site != "" {
+		loss = fmt.Sprintf("%.0f%%(%s)", 100*after, printable(string(site)))
+	}
+	return []string{
+		share(used.Cores, a.Capacity.Cores, a.Shared.Cores),
+		share(used.MemoryBytes, a.Capacity.MemoryBytes, a.Shared.Memory),
+		share(used.DiskBytes, a.Capacity.DiskBytes, a.Shared.Disk), loss,
+	}
 }
 
 func awaitSettled(ctx context.Context, cmd *cobra.Command, client *admin.Client) error {

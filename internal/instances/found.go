@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/capacity"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -134,7 +135,7 @@ func (s *Service) callFounder(
 }
 
 // chooseFounder returns a node of the nearest site that may hold the service's data. Each key draws lots among
-// that site's nodes, so instances fill it evenly whichever gateway their clients use.
+// that site's nodes, so instances fill it evenly whichever gateway their clients use. A crowded node gets fewer.
 func (s *Service) chooseFounder(parent catalog.Service, name string, unfit []id.Node) (id.Node, error) {
 	sites := map[id.Site]bool{}
 	nodes := slices.DeleteFunc(s.Catalog.Nodes(), func(n catalog.Node) bool {
@@ -156,7 +157,10 @@ func (s *Service) chooseFounder(parent catalog.Service, name string, unfit []id.
 	}
 	site := slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(distance(a), distance(b)) }).Site
 	nodes = slices.DeleteFunc(nodes, func(n catalog.Node) bool { return n.Site != site })
-	lot := func(n catalog.Node) float64 { return mover.Rank(name, n.Name, n.Weight()) }
+	accounts := s.Host.Balancer.View()
+	lot := func(n catalog.Node) float64 {
+		return mover.Rank(name, n.Name, n.Weight()*capacity.Lot(accounts.FoundingToll(n.Name)))
+	}
 	return slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(lot(a), lot(b)) }).Name, nil
 }
 

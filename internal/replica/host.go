@@ -87,6 +87,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}, held: map[string]id.Incarnation{}}
 	h.erasing, h.awaitsCommand = make(chan struct{}, 1), map[id.Service]time.Time{}
 	h.Leases = h.newLeaseKeeper()
+	h.Balancer = h.newBalancer()
 	h.unarchived = unarchived.New(unarchived.Config{
 		Disk: h.Disk, SetAside: h.SetAside, Stores: h.Archives, Vault: h.Vault, Record: h.Catalog.Service,
 		Now: h.WallClock.Now,
@@ -123,6 +124,7 @@ func (h *Host) Run(ctx context.Context) error {
 	background.Go(func() { h.keepTime(ctx) })
 	background.Go(func() { h.keepRations(ctx) })
 	background.Go(func() { h.Health.Run(ctx) })
+	background.Go(func() { h.Balancer.Run(ctx) })
 	background.Go(func() { h.keepScrubbing(ctx) })
 	background.Go(func() { h.keepTendingUnread(ctx) })
 	background.Go(func() { h.followNodes(ctx) })

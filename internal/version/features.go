@@ -16,6 +16,8 @@ const (
 var (
 	// AutoReaders is the spec's `readers: auto`, and the volume's record of a logout under it.
 	AutoReaders = Feature{since: 5}
+	// Balancing lets nodes publish their accounts and shed work, with plans that name the copy which they replace.
+	Balancing = Feature{since: 5}
 	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
 	ClaimsInMemos = Feature{since: 5}
 	// Covers lets a strained node ask a neighbour to take its clients.

@@ -785,7 +785,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One service in a hundred begins two copies as its demand first swings (open)](a-first-swing-began-two-copies.md)
 - [A stale record held up a host, though a peer knew better](a-stale-record-held-up-a-host.md)
 - [A catalog that is restored without notice denies a later service](a-catalog-that-is-restored-without-notice.md)
-- [Busy instances stay on a machine that they saturate (open)](busy-instances-crowd-one-machine.md)
+- [Busy instances stay on a machine that they saturate](busy-instances-crowd-one-machine.md)
 - [In a process that was short of CPU, connections were opened faster than they were closed](closes-queued-in-a-starved-process.md)
 - [One full or failed disk refused its site's new keys](a-bad-disk-refused-a-sites-new-keys.md)
 - [One failed disk made new keys at sound sites wait for a minute](a-failed-disk-stalled-new-keys-everywhere.md)

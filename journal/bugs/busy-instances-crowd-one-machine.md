@@ -1,4 +1,4 @@
-# Busy instances stay on a machine that they saturate (open)
+# Busy instances stay on a machine that they saturate
 
 **How it showed.** With 256 busy instances on 16 and 32 machines, the p99 wait was 20 to 23 s, while most processors were idle.
 
@@ -26,4 +26,6 @@ That machine's rate stays level as the clients grow eightfold, and each client w
 
 Neither was kept. Each planner sees only its own instance, so the node would have to choose which leaves, and keep its room for those that stay.
 
-**Test.** `TestSomeBusyInstancesLeaveAMachineThatTheyCrowd`, an expected failure.
+**Fix.** [The node now chooses](../balancing.md), and each planner adds a toll for a node that other services crowd.
+
+**Test.** `TestSomeBusyInstancesLeaveAMachineThatTheyCrowd`. It ran planners alone, which cannot pass it, and now runs whole nodes with the same load.

@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -231,4 +233,20 @@ func TestAFullPrimaryThatSleepsBetweenWritesSeeksRoom(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoServiceIsFoundedWhereItCouldTakeNoWrite(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		founder := c.machines[0]
+		founder.disk.SetCapacity(founder.disk.Used() + 250<<20)
+		if err := c.tryToCreate(awakeSpec("")); !errors.Is(err, diskspace.ErrDiskFull) {
+			t.Fatalf("the deploy gives %v", err)
+		}
+		founder.disk.SetCapacity(founder.disk.Used() + 270<<20)
+		c.create(awakeSpec(""))
+		if !c.tryToBook(founder, "first") {
+			t.Error("the first write is refused")
+		}
+	})
 }

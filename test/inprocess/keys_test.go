@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/founding"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -79,8 +80,10 @@ func (k *keyed) carryBy(c courier) { k.interfere.Store(&c) }
 func (k *keyed) now() time.Duration { return time.Since(k.began) }
 
 // deployAnew makes the service at the first machine, as if after the deletion of any that had its name.
-func (k *keyed) deployAnew(more string) {
-	founder, code := k.machines[0], release.Code{Spec: specWith("3s", keyedSpec+more), ImageDigest: "sha256:0"}
+func (k *keyed) deployAnew(more string) { k.deploy(specWith("3s", keyedSpec+more)) }
+
+func (k *keyed) deploy(declared spec.Spec) {
+	founder, code := k.machines[0], release.Code{Spec: declared, ImageDigest: "sha256:0"}
 	incarnation := id.Incarnation(time.Now().UnixMicro())
 	k.registry.update(func(record *catalog.Service) bool {
 		ancestors := slices.DeleteFunc([]id.Incarnation{record.ID.Incarnation}, func(i id.Incarnation) bool { return i == 0 })
@@ -107,10 +110,13 @@ func (k *keyed) record(key string, c call) {
 }
 
 // write tries once, and reports whether that was acknowledged.
-func (k *keyed) write(at *machine, key string) bool {
+func (k *keyed) write(at *machine, key string) bool { return k.writeWith(at, key, http.Header{}) }
+
+func (k *keyed) writeWith(at *machine, key string, header http.Header) bool {
+	header.Set("X-Key", key)
 	began, customer := k.now(), fmt.Sprint(key, "/", k.serial.Add(1))
 	body := fmt.Sprintf(`{"customer":%q}`, customer)
-	code, _, _ := k.sendWith(at, http.Header{"X-Key": {key}}, http.MethodPost, "/stalls/1/bookings", body)
+	code, _, _ := k.sendWith(at, header, http.MethodPost, "/stalls/1/bookings", body)
 	if code == http.StatusCreated {
 		k.record(key, call{kind: wrote, at: at.Name, began: began, customers: []string{customer}})
 	}

@@ -90,6 +90,7 @@ type platform struct {
 	breaksApps atomic.Bool
 	// hasDamagedImage does that until the image is checked.
 	hasDamagedImage atomic.Bool
+	load            appLoad
 }
 
 func (p *platform) Get(digest string) (*image.Image, error) {
@@ -135,6 +136,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 		_, _ = fmt.Fprintln(launcher.Output, greeting) // It never fails.
 	}
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
+	started.load = &p.load
 	started.broken = started.broken || launcher.Secrets[brokenEnv] != ""
 	started.astray, started.seeks = launcher.Spec.Env[astrayEnv] != "", launcher.Spec.Env[seekEnv]
 	started.picky = launcher.Spec.Env[pickyEnv] != ""
@@ -231,6 +233,7 @@ func (*mount) ChangesSoFar() (uint64, error)         { return 0, nil }
 type process struct {
 	mount  *mount
 	graces *atomic.Int32
+	load   *appLoad
 	// usesGrace is set if its spec asks for a stop_grace. Otherwise it exits as soon as it is told to.
 	usesGrace bool
 	// hangs has a slow start run out of time.
@@ -401,6 +404,7 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 		_, err := p.call(false, func(v *volume.View) (int, error) { attr, _ = v.Lookup(volume.RootInode, name); return 0, nil })
 		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(strconv.AppendInt(nil, attr.Size>>10, 10))}, err
 	}
+	p.load.charge(req)
 	takes := 2 * time.Millisecond
 	if !p.steady && rand.N(30) == 0 {
 		takes = 150 * time.Millisecond

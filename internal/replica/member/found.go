@@ -110,7 +110,20 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, with founding.Mater
 			return fmt.Errorf("prepare the state directory: %w", diskspace.ErrDiskFull)
 		}
 	}
+	// A restore goes ahead all the same, since its primary can hand over, and there may be no other way to its data.
+	if stats := v.Stats(); !with.Restored && !m.hasRoomForFirstWrite(stats) {
+		return fmt.Errorf("%s could take no write with this state, so make room or deploy at another site: %w",
+			m.node.Self, diskspace.ErrDiskFull)
+	}
 	return follow.Found(v, driver.FoundingMark())
+}
+
+func (m *Member) hasRoomForFirstWrite(stats volume.Stats) bool {
+	first := diskspace.Demand{Class: diskspace.Write, StateBytes: stats.StateBytes}
+	if !first.Fits(m.node.FreeBytes() - stats.MemoryBytes) {
+		m.node.SweepRetained(m.node.WantedFreeBytes() + stats.MemoryBytes)
+	}
+	return first.Fits(m.node.FreeBytes() - stats.MemoryBytes)
 }
 
 // AwaitHealthy gives the app of a member that has just founded its group one chance to start. If the member hands over

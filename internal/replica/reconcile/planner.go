@@ -207,8 +207,10 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 		Needs: placement.Resources{DiskBytes: diskspace.ForCopy(stateBytes), MemoryBytes: max(declared.MemoryBytes, minMemoryBytes), CPUs: declared.CPUs},
 	}
 	s.Restart, s.WeakReads, s.Instance = r.restart(), r.cfg.Spec().HasWeakReads(), id.IsInstance(r.cfg.Service.Name)
+	accounts, demand := r.cfg.Balancer.View(), r.demand()
 	for _, n := range g.Nodes {
 		node := ForPlanner(n, topology, stateBytes)
+		node.Toll = accounts.MoveToll(r.cfg.Service.Name, demand, g.Primary, n.Name)
 		node.Usable = node.Usable && !r.cutOff(g, n.Name)
 		// Only this primary avoids such a node. If it moved away for want of that voter, the next would move back.
 		if avoided := !n.Member && n.Down > 0 && r.cfg.Peers.Alive(n.Name); avoided && !n.Draining {

@@ -361,6 +361,10 @@ func (s *Surveyor) describeTransferee(now time.Time, g *mover.Group, warm func(i
 		return
 	}
 	r := s.reports[transferee.Name]
+	if r.answered && !r.Group.HasCopy { // It is from before the copy, and would hold up a small move for seconds.
+		r.ofTransferee = true
+		s.reports[transferee.Name] = r
+	}
 	g.TransfereeCold = warm != nil && !warm(transferee.Name) || r.answered && (r.Indexing || r.LacksImage)
 	if g.TransfereeCold || transferee.Name != s.transferee {
 		s.transferee, s.transfereeSince = transferee.Name, now
