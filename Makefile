@@ -396,6 +396,11 @@ bench-storm: can-run
 bench-instances: can-run
 	$(BENCH) -timeout 2h -bench '^Benchmark(Instances|Markets)$$' $(BENCHFLAGS)
 
+## bench-balance: a saturated machine beside two empty ones, then the loss of a busy site, on four cores (6 minutes)
+.PHONY: bench-balance
+bench-balance: can-run
+	$(BENCH) -timeout 30m -bench '^Benchmark(CrowdedMachine|Heirs)$$' $(BENCHFLAGS)
+
 ## bench-fleet-simulated: one node's and the catalog's work among 1,000 machines, 50,000 services and a million instances (4 minutes)
 bench-fleet-simulated: setup
 	$(BENCH) -timeout 30m -bench SimulatedFleet $(BENCHFLAGS)

@@ -28,11 +28,12 @@ import (
 )
 
 var (
-	marketNodes = flag.Int("market-nodes", 4, "the size of the cluster for instances, unless there is a -cluster")
-	marketRTT   = flag.Duration("market-rtt", 0, "the round trip between any two of those nodes")
-	marketCount = flag.Int("markets", 128, "how many markets share the load")
-	marketSkew  = flag.Float64("market-skew", 0.6, "a market's demand is its rank to the power of minus this")
-	marketSteps = flag.String("market-machines", "4", "the numbers of nodes to spread the markets over, in turn")
+	marketNodes  = flag.Int("market-nodes", 4, "the size of the cluster for instances, unless there is a -cluster")
+	marketRTT    = flag.Duration("market-rtt", 0, "the round trip between any two of those nodes")
+	marketCount  = flag.Int("markets", 128, "how many markets share the load")
+	marketSkew   = flag.Float64("market-skew", 0.6, "a market's demand is its rank to the power of minus this")
+	marketSettle = flag.Duration("market-settle", 0, "how much longer the load runs first, so that nodes can shed markets")
+	marketSteps  = flag.String("market-machines", "4", "the numbers of nodes to spread the markets over, in turn")
 )
 
 // marketPatience outlasts the queue for a founding, and a failover of thousands at once.
@@ -222,38 +223,42 @@ func BenchmarkMarkets(b *testing.B) {
 	f.table.AtLeast("the most nodes, against one primary", "%.1f×", rates[len(rates)-1]/one.perSecond, 10)
 }
 
-// saturate draws a market for each booking, so a slow one holds all the clients up, and keeps its share of the
-// demand. It then audits the markets, and deletes the service.
+// saturate measures the highest rate of bookings. It then audits the markets, and deletes the service.
 func (h *harbour) saturate(clients int) round {
 	h.each(h.markets, len(h.nodes), h.book)
+	length := Length(20 * time.Second)
+	h.load(clients, length/2)
+	if len(h.markets) > 1 {
+		h.load(clients, *marketSettle)
+	}
+	result := h.measure(func() []time.Duration { return h.load(clients, length) })
+	h.each(h.markets, len(h.nodes), h.audit)
+	h.Run("delete", h.spec["name"].(string), "--yes")
+	return result
+}
+
+// load draws a market for each booking, so a slow one holds all the clients up, and keeps its share of the demand.
+func (h *harbour) load(clients int, length time.Duration) []time.Duration {
 	var upTo []float64
 	var all float64
 	for rank := range h.markets {
 		all += math.Pow(float64(rank+1), -*marketSkew)
 		upTo = append(upTo, all)
 	}
-	load := func(length time.Duration) []time.Duration {
-		var running sync.WaitGroup
-		waits, end := make([][]time.Duration, clients), time.Now().Add(length)
-		for client := range clients {
-			running.Go(func() {
-				for began := time.Now(); began.Before(end); began = time.Now() {
-					rank, _ := slices.BinarySearch(upTo, all*mathrand.Float64())
-					if err := h.book(h.markets[rank]); err != nil {
-						h.b.Error(err)
-						return
-					}
-					waits[client] = append(waits[client], time.Since(began))
+	var running sync.WaitGroup
+	waits, end := make([][]time.Duration, clients), time.Now().Add(length)
+	for client := range clients {
+		running.Go(func() {
+			for began := time.Now(); began.Before(end); began = time.Now() {
+				rank, _ := slices.BinarySearch(upTo, all*mathrand.Float64())
+				if err := h.book(h.markets[rank]); err != nil {
+					h.b.Error(err)
+					return
 				}
-			})
-		}
-		running.Wait()
-		return slices.Concat(waits...)
+				waits[client] = append(waits[client], time.Since(began))
+			}
+		})
 	}
-	length := Length(20 * time.Second)
-	load(length / 2)
-	result := h.measure(func() []time.Duration { return load(length) })
-	h.each(h.markets, len(h.nodes), h.audit)
-	h.Run("delete", h.spec["name"].(string), "--yes")
-	return result
+	running.Wait()
+	return slices.Concat(waits...)
 }
