@@ -35,7 +35,7 @@ func newNodeSubcommands() []*cobra.Command {
 }
 
 func newNodesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, whether they answer, and how full they are", Args: exactArgs()}
+	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, if they answer, and their load", Args: exactArgs()}
 	wait := cmd.Flags().Bool("wait", false, "first wait until all nodes are up and all services fully redundant, so that one node can be restarted")
 	return withResult(cmd, printNodes, func(ctx context.Context, client *admin.Client, _ []string) ([]admin.NodeStatus, error) {
 		if *wait {
@@ -78,7 +78,7 @@ func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
 	return err
 }
 
-// accountCells gives the shares of a node's CPU, memory and disk in use, and the worst that a site's loss would make of them.
+// accountCells gives the shares of a node's CPU, memory and disk in use, and the worst share after a site's loss.
 func accountCells(a *capacity.Account) []string {
 	if a == nil {
 		return []string{"-", "-", "-", "-"}

@@ -59,7 +59,8 @@ func TestABackupGoesFartherOnlyWhenTheNearestWouldInheritTooMuch(t *testing.T) {
 	lone, chosen := Placement{Primary: "a"}, ""
 	for range 9 {
 		to := Placement{"a", "near", 5 * time.Millisecond / BackupDiscount}
-		if far := (Placement{"a", "far", 15 * time.Millisecond / BackupDiscount}); Cost(v, d, lone, far) < Cost(v, d, lone, to) {
+		far := Placement{"a", "far", 15 * time.Millisecond / BackupDiscount}
+		if Cost(v, d, lone, far) < Cost(v, d, lone, to) {
 			to = far
 		}
 		v[to.Backup].Add(d.BackupCharge("a"))

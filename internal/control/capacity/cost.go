@@ -32,7 +32,7 @@ const (
 // MaxDetour is the farthest that crowding sends a copy out of its way. Beyond it lies another region.
 const MaxDetour = 30 * time.Millisecond
 
-// BackupDiscount divides a backup's distance. A nearer witness commits in its place, so it is felt only after a failover.
+// BackupDiscount divides a backup's distance. A nearer witness commits in its place, so only a failover feels it.
 const BackupDiscount = 4
 
 // newcomer stands for a service of which nothing is known yet.
@@ -115,7 +115,7 @@ func (v View) FoundingToll(node id.Node) time.Duration {
 }
 
 // BackupToll is for a new backup, whose primary is at a site. It is zero unless the node would then be crowded,
-// so a calm cluster's placement never depends on what has been measured. It is finite, since a repair must go somewhere.
+// so a calm cluster's placement never depends on what has been measured. It is finite: a repair must go somewhere.
 func (v View) BackupToll(d Demand, primary id.Site, node id.Node) time.Duration {
 	if d.Primary.Cores < newcomer.Cores {
 		d.Primary.Cores = newcomer.Cores // It may wake.

@@ -9,7 +9,7 @@ import (
 const (
 	// The node's own CPU is shared out in proportion to its members' apps' CPU, and these seconds for each log entry.
 	leadSeconds, followSeconds = 0.001, 0.0003
-	// mostOverhead bounds the factor on those weights. The rest is the gateway's or the node's, and no move takes it along.
+	// mostOverhead bounds the factor on those weights. The rest is the gateway's or the node's, and never moves.
 	mostOverhead = 2.5
 	// backupShare is what a backup is taken to use of its primary's CPU, where that has not been measured.
 	backupShare = 0.15

@@ -188,7 +188,8 @@ func (s *survey) isBetterVacancy(n *Node, site int) bool {
 	return roomier(n, best)
 }
 
-// roomier prefers a node that is clearly calmer or less crowded, then a witness, which has the log already, and then whole idle CPUs.
+// roomier prefers a node that is clearly calmer or less crowded, then a witness, which has the log already,
+// and then whole idle CPUs.
 func roomier(a, b *Node) bool {
 	const clearly = 0.04
 	if calmerBy := b.Health.Risk() - a.Health.Risk(); math.Abs(calmerBy) >= clearly {
