@@ -74,8 +74,8 @@ func serveDevouring(w http.ResponseWriter, r *http.Request) {
 	switch r.PathValue("what") {
 	case "memory":
 		_, err = syscall.Mmap(-1, 0, 400<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANONYMOUS|syscall.MAP_POPULATE)
-	case "tmp":
-		err = os.WriteFile("/tmp/fill", make([]byte, 400<<20), 0o644)
+	case "run", "tmp": // The first is in memory, and the second on disk.
+		err = os.WriteFile("/"+r.PathValue("what")+"/fill", make([]byte, 400<<20), 0o644)
 	case "threads":
 		for range 400 {
 			started := make(chan struct{})

@@ -43,7 +43,7 @@ func intruderScenarios() []Scenario {
 	return []Scenario{
 		{Name: "flooding-client", About: "another service's clients hold streams that they do not read, slow reads, hanging writes and large queued ones", Nodes: 3, Service: plain, Play: floodingClient},
 		{Name: "hostile-code", About: "a tenant's code, images, import and specs reach for a node's files and ports", Nodes: 3, Service: plain, Play: hostileCode},
-		{Name: "hungry-tenant", About: "a small tenant's app takes CPU, log, descriptors, threads and memory", Nodes: 3, Service: plain, Play: hungryTenant},
+		{Name: "hungry-tenant", About: "a small tenant's app takes CPU, log, descriptors, threads, memory and disk", Nodes: 3, Service: plain, Play: hungryTenant},
 		{Name: "hostile-network", About: "the network listens to peers and commands, and poses as each end", Nodes: 3, Service: plain, Play: hostileNetwork},
 	}
 }
@@ -136,9 +136,10 @@ func hostileCode(s *Stage) {
 }
 
 func hungryTenant(s *Stage) {
-	s.tenant("hungry", "--cpus", "0.25", "--memory", "128MiB", "--processes", "64", "--files", "1024")
+	s.tenant("hungry", "--cpus", "0.25", "--memory", "128MiB", "--processes", "64", "--files", "1024",
+		"--disk", "200MiB")
 	s.Bustle()
-	for _, what := range []string{"cpu", "files", "threads", "memory", "tmp"} {
+	for _, what := range []string{"cpu", "files", "threads", "memory", "run", "tmp"} {
 		s.Must(s.Poll(recoveryBound, func() error {
 			if a := s.askOf("hungry", "GET", "/read/eventual", ""); a.Status != 200 {
 				return fmt.Errorf("%w: (%v)", errNoControl, a)

@@ -62,12 +62,14 @@ func queueScenarios() []Scenario {
 			s.begin("the app fails", nil, func() {})
 			s.Play(2, 50*ms, load.Queuer(chain.Order{PauseMillis: 5}, "always", "fallback"))
 			s.Play(1, 500*ms, load.Queuer(chain.Order{Shape: chain.Failing}, "always"))
-			s.Play(1, 5*time.Second, load.Queuer(chain.Order{Shape: chain.Crash}, "always"))
+			stopCrashes := s.Play(1, 5*time.Second, load.Queuer(chain.Order{Shape: chain.Crash}, "always"))
 			s.Play(2, 20*ms, load.Reader(record.Linearizable))
 			for range 8 {
 				s.Wait(3 * time.Second)
 				_ = s.Move(s.Shuffled(s.Names())[0])
 			}
+			stopCrashes() // The fault is recorded as over when this returns.
+			s.Wait(2 * time.Second)
 		}},
 		{Name: "queue-refused", About: "queued writes that the app turns away with 503", Nodes: 3, Service: service, Play: func(s *Stage) {
 			s.Murmur()

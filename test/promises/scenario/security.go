@@ -97,7 +97,7 @@ func hostileTenant(s *Stage) {
 	s.Must(s.Poll(recoveryBound, func() error { return s.Run("token", "list", "evil", "--json").Decode(&tokens) }))
 	config, err = os.ReadFile(s.path("evil.config")) // From here on it asks only a-1.
 	s.Must(errors.Join(err, os.WriteFile(s.path("evil.config"), regexp.MustCompile(`(?m)^ *- node: [^a].*\n *address: .*\n`).ReplaceAll(config, nil), 0o600)))
-	works := func() error { return s.Run(as, "status", "evil").Err() }
+	works := func() error { return s.Run(as, "status", "evil", "--trust", "a-1").Err() }
 	s.Must(s.Poll(recoveryBound, works))
 	s.Must(s.Poll(recoveryBound, func() error { return s.Run("token", "revoke", "evil", tokens[0].ID).Err() }))
 	s.Claim(tokenIsVoid, works() != nil, "a revoked token works")

@@ -66,7 +66,7 @@ var listings = []string{"list", "events", "usage", "tenant list"}
 // cluster ignores --config, and needs the authority and root on the machines.
 var untried = []string{
 	"check", "cluster", "completion", "credentials", "dashboard", "dev", "doctor", "files", "help", "init", "join",
-	"salvage", "schema", "validate", "version",
+	"node prepare-reboot", "salvage", "schema", "validate", "version",
 }
 
 var refusalOfATenant = regexp.MustCompile(`only an operator|speaks only for the tenant|--authority`)
@@ -76,8 +76,8 @@ var commandInHelp = regexp.MustCompile(`(?m)^  ([a-z][a-z-]*) +[A-Z][a-z]`)
 // commandsBeneath returns every command that the help lists.
 func (s *Stage) commandsBeneath(parent ...string) (commands []string) {
 	for _, match := range commandInHelp.FindAllStringSubmatch(s.Run(append(parent, "--help")...).Stdout, -1) {
-		if len(parent) > 0 || !slices.Contains(untried, match[1]) {
-			commands = append(commands, s.commandsBeneath(slices.Concat(parent, match[1:])...)...)
+		if command := slices.Concat(parent, match[1:]); !slices.Contains(untried, strings.Join(command, " ")) {
+			commands = append(commands, s.commandsBeneath(command...)...)
 		}
 	}
 	if commands == nil {
