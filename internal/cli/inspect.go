@@ -146,6 +146,9 @@ func remark(m status.MemberStatus) string {
 	if ahead := m.AppTimes.HeadStart; ahead > 0 && m.Problem == "" {
 		return fmt.Sprintf("has made %.1f s of the app's start", ahead.Seconds())
 	}
+	if m.CacheBytes > 0 && m.Problem == "" {
+		return "keeps a cache of" + amount(m.CacheBytes, 0)
+	}
 	return strings.TrimSpace(m.Problem + amount(m.CopiedBytes, m.TotalBytes))
 }
 

@@ -31,6 +31,8 @@ const (
 	Behind Code = "behind"
 	// NoReader comes from a member that has no reader running.
 	NoReader Code = "no-reader"
+	// Missed comes from a cache that lacks what a read needs. It may well have what the next one does.
+	Missed Code = "missed"
 	// StaleKey means that a key from [OwnKey] is older than the ledger remembers
 	// such keys, and that it holds no record of this one. That is committed, so no
 	// attempt with the key will run from now on. The refusal carries the current Version. See also [KeyAhead].

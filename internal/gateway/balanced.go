@@ -159,7 +159,8 @@ func (r *route) noteStanding(need consistency.Need, o outcome) {
 		m.reads.Served(r.now(), need, o.answer.Version)
 	case !isRefusal:
 		m.reads.Lapsed(r.now(), balance.Lapse{})
-	case refused.Code == exchange.Overloaded, refused.Code == exchange.Endless: // Its reader works.
+	case refused.Code == exchange.Overloaded, refused.Code == exchange.Endless, refused.Code == exchange.Missed:
+		// Its reader works.
 		m.reads.Served(r.now(), need, 0)
 	default:
 		behind := refused.Code == exchange.Behind

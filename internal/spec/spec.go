@@ -290,6 +290,9 @@ func (s *Spec) RunsReaders() bool { return !s.Stopped && s.Readers != ReadersNon
 // HasAutoReaders reports whether readers' answers must be compared with the primary's before any is used.
 func (s Spec) HasAutoReaders() bool { return s.Readers == ReadersAuto && !s.Stopped }
 
+// CanUsePartialCopies reports whether a reader on a copy that lacks some blocks could answer reads.
+func (s Spec) CanUsePartialCopies() bool { return s.ReaderKind() != ReadersNone && !s.HasAutoReaders() }
+
 // WatchesLocks reports whether the app's file locks hide its work from readers, even if snapshots stand in for those.
 func (s Spec) WatchesLocks() bool { return s.Readers == ReadersLive && !s.Stopped }
 

@@ -18,6 +18,8 @@ var (
 	AutoReaders = Feature{since: 5}
 	// Balancing lets nodes publish their accounts and shed work, with plans that name the copy which they replace.
 	Balancing = Feature{since: 5}
+	// Caches lets a leader ask a witness to keep a cache.
+	Caches = Feature{since: 5}
 	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
 	ClaimsInMemos = Feature{since: 5}
 	// Covers lets a strained node ask a neighbour to take its clients.

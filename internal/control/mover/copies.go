@@ -128,7 +128,7 @@ func (g Group) shed(wanted []Node) (Step, bool) {
 func (g Group) whyShed(n Node, wanted []Node) string {
 	switch {
 	case !n.Member:
-	case !n.Full && !contains(wanted, n):
+	case !n.Full && !contains(wanted, n) && !n.keepsCache():
 		return "it is not needed as a witness"
 	case !n.Full:
 	case n.Unfit != "":

@@ -87,6 +87,8 @@ type Node struct {
 	RefusesWrites bool
 	// LacksImage marks a copy that has long been without the current release's image.
 	LacksImage bool
+	// Cache marks a node that is to keep a cache, for which it must be a witness.
+	Cache bool
 	// OutOfDisk marks a member that cannot run for want of room.
 	OutOfDisk bool
 	Health    limp.Health
@@ -185,7 +187,8 @@ func Next(g Group) Step {
 	voters := g.wantedVoters()
 	awaitsBusy := g.TransfereeBusy != "" && g.TransfereeBusyFor < AwaitBusyFor
 	g.TransfereeCold = g.TransfereeCold || awaitsBusy || g.AwaitsNearVoter()
-	for _, rule := range []func([]Node) (Step, bool){g.abandon, g.handOver, g.changeVoters, g.addCopies, g.shed, g.finish} {
+	rules := []func([]Node) (Step, bool){g.abandon, g.handOver, g.changeVoters, g.addCopies, g.shed, g.finish, g.addCaches}
+	for _, rule := range rules {
 		if step, ok := rule(voters); ok && !g.failed(step.Action, step.Node) {
 			return step
 		}

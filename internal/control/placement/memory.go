@@ -48,6 +48,9 @@ type Memory struct {
 	Avoided    id.Site   `json:"avoided,omitempty"`
 	AvoidUntil time.Time `json:"avoid_until,omitzero"`
 
+	// Caches lists the nodes that are to keep one, the earliest first.
+	Caches []id.Node `json:"caches,omitempty"`
+
 	// Paid is, roughly, when each site's copy last paid for its keep.
 	Paid map[id.Site]time.Time `json:"paid,omitempty"`
 }

@@ -95,6 +95,8 @@ type Planner struct {
 	refusal refusal
 	// began is when each copy in transit is thought to have begun.
 	began map[id.Site]time.Time
+	// cacheWishes is since when a cache would have paid, by site.
+	cacheWishes map[id.Site]time.Time
 }
 
 // refusal is the last request for a permit, if it was not granted.

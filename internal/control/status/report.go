@@ -88,6 +88,8 @@ type Report struct {
 	// Stopped is set if the member's current release is stopped.
 	Stopped                 bool `json:",omitempty"`
 	CopiedBytes, TotalBytes int64
+	// CacheBytes is set while a witness keeps a cache.
+	CacheBytes int64 `json:",omitempty"`
 	// BoundToSource names the source of a copy in transit that would not leave it if it became the primary.
 	BoundToSource id.Node `json:",omitempty"`
 	// ImageBytes is how much has come of an image that is on its way.

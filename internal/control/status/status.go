@@ -112,6 +112,8 @@ type MemberStatus struct {
 	// CopiedBytes of TotalBytes have arrived, while it is copying.
 	CopiedBytes int64 `json:"copied_bytes,omitempty"`
 	TotalBytes  int64 `json:"total_bytes,omitempty"`
+	// CacheBytes is set while a witness keeps a cache.
+	CacheBytes int64 `json:"cache_bytes,omitempty"`
 	// ReadsAnswered counts the reads that its reader has answered since the copy was opened,
 	// and ReadsRefused, by reason, those that had to go elsewhere.
 	ReadsAnswered uint64            `json:"reads_answered,omitempty"`
@@ -259,7 +261,7 @@ func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberS
 		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
 		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals, Overload: r.Overload,
 		ReadsAtPrimary: r.ReadsAtPrimary, LinearizableAtPrimary: r.LinearizableAtPrimary, AppTimes: r.AppTimes,
-		App: r.App, Routes: r.Routes,
+		App: r.App, Routes: r.Routes, CacheBytes: r.CacheBytes,
 	}
 	if m.Node == c.Best && r.Role == RolePrimary {
 		status.Role = RolePrimary

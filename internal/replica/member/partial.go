@@ -16,7 +16,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/partial"
 	"github.com/driftwell/driftwell/internal/replica/store"
-	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/transfer"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -51,7 +50,7 @@ func (r *run) wantsPartialCopy(p transfer.Progress) bool {
 	if r.partial.Load() != nil || missingBytes < minPartialBytes || !r.refusedRead.Swap(false) {
 		return false
 	}
-	return r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/4 && r.mayReadPartialCopy()
+	return r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/4 && r.Spec().CanUsePartialCopies()
 }
 
 // wantsPartialCopyAtOnce reports whether it is clear from the primary's report that one will be wanted. It then need
@@ -59,14 +58,10 @@ func (r *run) wantsPartialCopy(p transfer.Progress) bool {
 func (r *run) wantsPartialCopyAtOnce(ofPrimary status.Report) bool {
 	isForDemand := ofPrimary.Plan.Reason != "" && !ofPrimary.Asleep
 	lacksAll := !disk.HasDir(r.node.Disk, r.files.VolumeDir())
-	if !isForDemand || !lacksAll || ofPrimary.StateBytes < minPartialBytes || !r.mayReadPartialCopy() {
+	if !isForDemand || !lacksAll || ofPrimary.StateBytes < minPartialBytes || !r.Spec().CanUsePartialCopies() {
 		return false
 	}
 	return r.FreeBytes() >= r.node.WantedFreeBytes()+2*diskspace.ForCopy(ofPrimary.StateBytes) // The image must still fit.
-}
-
-func (r *run) mayReadPartialCopy() bool {
-	return r.Spec().ReaderKind() != spec.ReadersNone && !r.Spec().HasAutoReaders()
 }
 
 // yieldDiskToFullCopy ends a partial copy once the rest of the full one would not fit beside it. Neither the blocks
@@ -85,22 +80,27 @@ func roomToFinish(p transfer.Progress) (bytes int64) {
 	return diskspace.ForCopy(p.TotalBytes) - p.DoneBytes + marginBytes
 }
 
-func (r *run) startPartialCopy(source id.Node, pace transfer.Pace, awaitImage func()) {
+func (r *run) partialConfig(source id.Node) partial.Config {
 	feed := func(ctx context.Context) (io.ReadWriteCloser, error) {
 		return r.node.Peers.PromptStreamAbout(ctx, source, partial.Method, r.ID.String())
 	}
 	blocks := func(ctx context.Context) (io.ReadWriteCloser, error) {
 		return r.node.Peers.StreamAbout(ctx, source, MethodCopy, r.ID.String())
 	}
+	return partial.Config{
+		Sandbox: r.Sandbox, Disk: r.node.Disk, Volume: r.volumeOptions(),
+		Feed: feed, Blocks: blocks, AskCommitted: r.askLeaderForVersion, AwaitImage: func() {},
+	}
+}
+
+func (r *run) startPartialCopy(source id.Node, pace transfer.Pace, awaitImage func()) {
+	config, freeBytes := r.partialConfig(source), diskspace.Sampled(r.FreeBytes)
+	config.Path, config.Pace, config.AwaitImage = filepath.Join(r.files.Dir, "partial"), pace, awaitImage
 	// It fails before it takes the disk that the full copy needs.
-	options, freeBytes := r.volumeOptions(), diskspace.Sampled(r.FreeBytes)
-	options.MaySpill = func() bool {
+	config.Volume.MaySpill = func() bool {
 		return freeBytes() >= roomToFinish(cmp.Or(r.copying.Load(), &fetchProgress{}).Progress)
 	}
-	r.partial.Store(partial.Start(partial.Config{
-		Sandbox: r.Sandbox, Disk: r.node.Disk, Path: filepath.Join(r.files.Dir, "partial"), Volume: options,
-		Feed: feed, Blocks: blocks, Pace: pace, AskCommitted: r.askLeaderForVersion, AwaitImage: awaitImage,
-	}))
+	r.partial.Store(partial.Start(config))
 }
 
 func (r *run) partialVolume() *volume.Partial {

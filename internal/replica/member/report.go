@@ -54,6 +54,9 @@ func (m *Member) Report() (r status.Report) {
 	if p := v.run.copying.Load(); p != nil {
 		r.CopiedBytes, r.TotalBytes, r.BoundToSource = p.DoneBytes, p.TotalBytes, p.boundTo
 	}
+	if c := v.run.cache.copy.Load(); c != nil {
+		r.CacheBytes = c.DiskBytes()
+	}
 	if v.state == lifecycle.Leading {
 		m.describeLead(v, &r)
 	}

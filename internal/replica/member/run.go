@@ -66,6 +66,7 @@ type run struct {
 	// partial is the last fetch's partial copy, if any. refusedRead is set when a read is refused during a fetch.
 	partial     atomic.Pointer[partial.Copy]
 	refusedRead atomic.Bool
+	cache       cache
 	// diskFullAt is when the reconciler was last woken because the disk is full.
 	diskFullAt atomic.Int64
 	// owesCatalog is set if a leader was suspended with news that it could not publish.
@@ -142,6 +143,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 
 func (r *run) leave(clean bool) {
 	r.driver.Stop(clean)
+	r.cache.drop(true)
 	r.dropPartialCopy()
 	r.archiver.Stop()
 	r.observer.Stop()
@@ -355,6 +357,7 @@ func (m *Member) Tick(freeBytes int64) {
 	m.Output.tick(v)
 	m.HeedNews() // it may have come between two runs
 	r.archiver.Tick(!v.awake)
+	r.tickCache()
 	if freeBytes < diskspace.ImageReserveBytes {
 		r.archiver.Relieve()
 	}

@@ -1,4 +1,4 @@
-// Package partial lets a member answer reads while its full copy is still on the way.
+// Package partial lets a member answer reads while its full copy is still on the way, or as a cache if none would fit.
 //
 // The source pins one version, sends its tree, and then passes on each entry that it applies, with the blocks that
 // decoding it needs. The member runs an ordinary store and reader on that volume, and fetches the blocks that reads
@@ -11,6 +11,7 @@
 //     and does not survive a crash (I4, I7).
 //   - It answers only once it has caught up with the leader (I8, I10), and stops while it knows that it is behind.
 //   - No client waits for a block. While the app waits for one, every read is refused, and so goes elsewhere.
+//     A cache always lacks some, so it refuses only the reads that are late or unsuccessful meanwhile.
 //
 // A Copy owns its goroutines. Its containers, streams and file are gone when Close returns.
 package partial
@@ -50,6 +51,9 @@ var ErrNotReady = &exchange.Refused{
 	Code: exchange.Starting, Reason: "this member's copy is still arriving, and lacks what reads need",
 }
 
+// errMissed leaves gateways sending the cache other reads.
+var errMissed = &exchange.Refused{Code: exchange.Missed, Reason: "this member's cache lacks what the read needs"}
+
 // Config is what a Copy works with.
 type Config struct {
 	Sandbox *sandbox.Sandbox
@@ -64,6 +68,8 @@ type Config struct {
 	AskCommitted func(context.Context) (id.Version, error)
 	// AwaitImage returns once the member's own fetch of the app's image has ended.
 	AwaitImage func()
+	// RoomBytes is set for a cache, and says how much more of the disk it could take. That may be negative.
+	RoomBytes func() int64
 }
 
 // Copy is one partial copy, from one source. It is safe for concurrent use.
@@ -91,7 +97,7 @@ func Start(cfg Config) *Copy {
 		c.store.Store(nil)
 		c.volume.Store(nil)
 		if err := context.Cause(c.ctx); !errors.Is(err, store.ErrClosed) {
-			cfg.Sandbox.Logger.Warn("reads go elsewhere until the full copy has arrived", "error", err)
+			cfg.Sandbox.Logger.Warn("a partial copy has ended, so its reads go elsewhere", "error", err)
 		}
 	}()
 	return c
@@ -117,6 +123,17 @@ func (c *Copy) Fail(cause error) { c.cancel(cause) }
 // Ended reports whether the copy has failed or been closed.
 func (c *Copy) Ended() bool { return c.ctx.Err() != nil }
 
+// IsGone reports whether [Copy.Close] would return at once.
+func (c *Copy) IsGone() bool { return notify.Closed(c.done) }
+
+// Releases returns those of the copy's version, or nil if it may not answer.
+func (c *Copy) Releases() *store.Releases {
+	if s := c.store.Load(); s != nil {
+		return s.Releases()
+	}
+	return nil
+}
+
 // Volume returns the blocks, for the full copy to reuse, or nil if there are none or the copy has ended.
 func (c *Copy) Volume() *volume.Partial {
 	if c.Ended() {
@@ -132,6 +149,9 @@ func (c *Copy) run() (err error) {
 		return err
 	}
 	c.volume.Store(feed.Volume)
+	if c.isCache() {
+		feed.MaxHintedBytes = max(1, CacheBytes(0, c.cfg.RoomBytes())*3/4)
+	}
 	var receiving sync.WaitGroup
 	receiving.Go(func() { c.cancel(feed.Run(c.ctx, c.cfg.Blocks, c.cfg.Pace)) })
 	defer receiving.Wait()
@@ -148,6 +168,9 @@ func (c *Copy) run() (err error) {
 	group.Go(func() error { return follow(ctx, feed, s) })
 	group.Go(func() error { return c.open(ctx, feed, s, began) })
 	group.Go(func() error { c.keepUp(ctx, s); return nil })
+	if c.isCache() {
+		group.Go(func() error { return c.keepWithinBound(ctx, feed.Volume) })
+	}
 	c.cancel(group.Wait())
 	return s.Close(false)
 }
@@ -182,8 +205,12 @@ func (c *Copy) open(ctx context.Context, feed *transfer.Partial, s *store.Store,
 		return context.Cause(ctx)
 	}
 	c.store.Store(s)
-	c.cfg.Sandbox.Record("partial-copy", fmt.Sprintf("answers reads until its full copy arrives: %d bytes received in %v",
-		feed.WireBytes(), time.Since(began).Round(time.Millisecond)))
+	kind, purpose := "partial-copy", "until its full copy arrives"
+	if c.isCache() {
+		kind, purpose = "cache-opened", "from a cache"
+	}
+	c.cfg.Sandbox.Record(kind, fmt.Sprintf("answers reads %s: %d bytes received in %v",
+		purpose, feed.WireBytes(), time.Since(began).Round(time.Millisecond)))
 	return s.Reader.Prepare(ctx) // in case the copy had no version for readers before
 }
 
@@ -221,7 +248,7 @@ func (c *Copy) keepUp(ctx context.Context, s follower) {
 // Ready reports whether a read has a chance just now.
 func (c *Copy) Ready() bool {
 	v := c.Volume()
-	return v != nil && c.store.Load() != nil && !c.behind.Load() && !notify.Closed(v.Stalled())
+	return v != nil && c.store.Load() != nil && !c.behind.Load() && (c.isCache() || !notify.Closed(v.Stalled()))
 }
 
 // Version returns the committed version, or zero if the copy may not answer.
@@ -232,47 +259,22 @@ func (c *Copy) Version() id.Version {
 	return 0
 }
 
-// Serve is like [reader.Reader.Serve], but refuses as soon as the app has to wait for a block.
+// Serve is like [reader.Reader.Serve], but refuses rather than wait for a block.
 func (c *Copy) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
 	s, v := c.store.Load(), c.volume.Load()
-	// A read goes on in the app after it has been refused here, and by then its caller has closed any body.
-	if s == nil || v == nil || req.Body.Len() > 0 {
+	if s == nil || v == nil {
 		return nil, ErrNotReady
+	}
+	rule := stallRule{stalled: v.Stalled(), refusal: ErrNotReady}
+	if c.isCache() {
+		rule.refusal, rule.patience, rule.isAbandoned = errMissed, min(req.MaxWait/4, maxPatience), v.IsAbandoned
+	}
+	// A read goes on in the app after it has been refused here, and by then its caller has closed any body.
+	if req.Body.Len() > 0 {
+		return nil, rule.refusal
 	}
 	notify.Wake(c.wasRead)
 	own := *req
 	own.Header, own.Body = req.Header.Clone(), nil
-	return unlessStalled(v.Stalled(), func() (*exchange.Answer, error) { return s.Reader.Serve(ctx, &own, atLeast) })
-}
-
-// unlessStalled returns the outcome of read only if that came before any stall. A later one may have been
-// caused by a block that never arrived, or by a timeout inside the app.
-func unlessStalled(stalled <-chan struct{}, read func() (*exchange.Answer, error)) (*exchange.Answer, error) {
-	if notify.Closed(stalled) {
-		return nil, ErrNotReady
-	}
-	type outcome struct {
-		answer *exchange.Answer
-		err    error
-	}
-	done := make(chan outcome)
-	go func() {
-		answer, err := read()
-		if !notify.Closed(stalled) {
-			select {
-			case done <- outcome{answer, err}:
-				return
-			case <-stalled:
-			}
-		}
-		if err == nil {
-			answer.Close()
-		}
-	}()
-	select {
-	case o := <-done:
-		return o.answer, o.err
-	case <-stalled:
-		return nil, ErrNotReady
-	}
+	return rule.run(func() (*exchange.Answer, error) { return s.Reader.Serve(ctx, &own, atLeast) })
 }

@@ -18,7 +18,7 @@ import (
 
 func TestNoClientWaitsForABlock(t *testing.T) {
 	stalled := make(chan struct{})
-	_, err := unlessStalled(stalled, func() (*exchange.Answer, error) {
+	_, err := stallRule{stalled: stalled, refusal: ErrNotReady}.run(func() (*exchange.Answer, error) {
 		close(stalled)
 		<-t.Context().Done()
 		return &exchange.Answer{}, nil
@@ -32,7 +32,7 @@ func TestNoClientWaitsForABlock(t *testing.T) {
 func TestAnAnswerThatFollowsAStallIsDropped(t *testing.T) {
 	for range 1000 {
 		stalled := make(chan struct{})
-		answer, _ := unlessStalled(stalled, func() (*exchange.Answer, error) {
+		answer, _ := stallRule{stalled: stalled, refusal: ErrNotReady}.run(func() (*exchange.Answer, error) {
 			close(stalled)
 			return &exchange.Answer{Status: http.StatusInternalServerError}, nil
 		})

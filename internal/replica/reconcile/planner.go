@@ -140,7 +140,7 @@ func (r *Reconciler) plannerIdle(g mover.Group) bool {
 			live++
 		}
 	}
-	return live <= g.F+1 && (pin == "" || pin == r.cfg.Site)
+	return live <= g.F+1 && (pin == "" || pin == r.cfg.Site) && len(r.planning.Memory.Caches) == 0
 }
 
 func copies(g mover.Group) (places []status.Place) {
@@ -177,6 +177,7 @@ func (r *Reconciler) look(topology telemetry.Topology) operator.Placement {
 	situation := r.situation(g, topology)
 	r.cfg.Demand.mu.Lock()
 	seen.Outlook = p.Look(situation)
+	r.planCaches(g, topology, situation)
 	r.cfg.Demand.mu.Unlock()
 	_ = r.saveMemory() // the next look tries again
 	for i := range seen.Steps {

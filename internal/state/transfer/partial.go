@@ -1,8 +1,10 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -27,14 +29,19 @@ const (
 // long before a full copy has arrived.
 type Partial struct {
 	Volume *volume.Partial
+	// MaxHintedBytes, if it is set before Run, bounds the blocks that are fetched before any read needs them.
+	MaxHintedBytes int64
 
 	feed  *link
 	steps *notify.Queue[[]byte]
 	hints *notify.Queue[[]byte] // nil follows the last
 	asks  *notify.Queue[request]
+	ahead readAhead
 
-	warm      chan struct{}
-	wireBytes atomic.Int64
+	// skipsHints is set once MaxHintedBytes has been reached.
+	skipsHints bool
+	warm       chan struct{}
+	wireBytes  atomic.Int64
 }
 
 // OpenPartial reads the manifest from a stream whose other end is given to [Feed.Send]. The stream is closed when
@@ -129,11 +136,17 @@ func (p *Partial) fill(r *wire.Reader) error {
 func (p *Partial) sendAsks(ctx context.Context) error {
 	for {
 		q, err := p.asks.Take(ctx)
-		if err == nil {
-			err = p.feed.ask(q.kind, q.encode())
-		}
 		if err != nil {
 			return err
+		}
+		requests := []request{q}
+		if q.kind == askBlocks {
+			requests = q.split(p.Volume.Absent(p.ahead.widen(q.extents[0])))
+		}
+		for _, q := range requests {
+			if err := p.feed.ask(q.kind, q.encode()); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -161,14 +174,16 @@ func (p *Partial) fetchHinted(ctx context.Context, dial Dial, pace Pace) error {
 	if err != nil {
 		return err
 	}
-	p.asks.Put(request{kind: tellHintsFetched}, 1)
+	if !p.skipsHints {
+		p.asks.Put(request{kind: tellHintsFetched}, 1)
+	}
 	close(p.warm)
 	return nil
 }
 
 // listHinted turns hints into requests for the blocks that have not come with the feed.
 func (p *Partial) listHinted(ctx context.Context, queue chan<- request) error {
-	for {
+	for leftBytes := cmp.Or(p.MaxHintedBytes, math.MaxInt64); ; {
 		encoded, err := p.hints.Take(ctx)
 		if err != nil || encoded == nil {
 			return err
@@ -183,6 +198,11 @@ func (p *Partial) listHinted(ctx context.Context, queue chan<- request) error {
 			lacked = append(lacked, others...)
 		}
 		for _, q := range (request{kind: askBlocks, pinned: true, version: p.Volume.Base()}).split(lacked) {
+			leftBytes -= int64(q.bytes())
+			if leftBytes < 0 {
+				p.skipsHints = true
+				return nil
+			}
 			select {
 			case queue <- q:
 			case <-ctx.Done():

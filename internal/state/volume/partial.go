@@ -31,12 +31,19 @@ type absence struct {
 	lastSlot slot // of the base
 	want     func(Extent)
 
+	// evicting is held for reading while a present block is read or written. It is taken before mu.
+	evicting sync.RWMutex
+
 	mu      sync.Mutex
 	arrived sync.Cond
 	present slotSet
-	waiting int
-	ended   bool
-	stalled chan struct{} // is closed while waiting > 0, and once ended
+	// used has the present blocks that the hand of [Partial.Evict] will spare when it next comes by.
+	used      slotSet
+	hand      slot
+	evictions int
+	waiting   int
+	ended     bool
+	stalled   chan struct{} // is closed while waiting > 0, and once ended
 }
 
 // NewPartial reads the frames of one [View.Describe] from next, and keeps blocks on the filesystem of path.
@@ -103,6 +110,8 @@ func (p *Partial) Fill(e Extent, data []byte) error {
 		}
 		slots[i] = r.slot
 	}
+	p.absence.evicting.RLock()
+	defer p.absence.evicting.RUnlock()
 	for i, n := 0, 0; i < len(slots); i += n {
 		if n = runLength(slots[i:]); slots[i] == 0 {
 			continue
@@ -144,6 +153,28 @@ func (p *Partial) Stalled() <-chan struct{} {
 	return p.absence.stalled
 }
 
+// Absent returns the parts of an extent that the base stores and that are not present, none over MaxExtentBlocks.
+func (p *Partial) Absent(e Extent) (absent []Extent) {
+	p.absence.mu.Lock()
+	defer p.absence.mu.Unlock()
+	for n := e.First; n < e.First+e.Count; n++ {
+		if !p.absence.lacks(p.base.block(e.Inode, n).slot) {
+			continue
+		}
+		if len(absent) == 0 || !absent[len(absent)-1].extend(e.Inode, n) {
+			absent = append(absent, Extent{e.Inode, Range{n, 1}})
+		}
+	}
+	return absent
+}
+
+// IsAbandoned reports whether reads of absent blocks fail.
+func (p *Partial) IsAbandoned() bool {
+	p.absence.mu.Lock()
+	defer p.absence.mu.Unlock()
+	return p.absence.ended
+}
+
 // Abandon says that no more blocks will come. Reads of absent ones then fail with [ErrClosed].
 func (p *Partial) Abandon() { p.absence.end() }
 
@@ -169,6 +200,7 @@ func (a *absence) arrive(slots []slot) {
 	for _, x := range slots {
 		if a.lacks(x) {
 			a.present.add(x)
+			a.used.set(x, true)
 		}
 	}
 	a.arrived.Broadcast()
@@ -204,8 +236,11 @@ func (a *absence) await(ino Inode, first int64, refs []ref) error {
 		close(a.stalled)
 	}
 	a.waiting++
-	a.want(Extent{ino, Range{first + span.First, span.Count}})
-	for !a.ended && a.lacking(refs).Count > 0 {
+	for askedAt := -1; !a.ended && span.Count > 0; span = a.lacking(refs) {
+		if askedAt != a.evictions { // A block that was present at the last request may have gone since.
+			askedAt = a.evictions
+			a.want(Extent{ino, Range{first + span.First, span.Count}})
+		}
 		a.arrived.Wait()
 	}
 	a.waiting--
@@ -218,12 +253,28 @@ func (a *absence) await(ino Inode, first int64, refs []ref) error {
 	return nil
 }
 
+// use notes that blocks are being read, and reports whether all are present.
+func (a *absence) use(refs []ref) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, r := range refs {
+		if a.present.has(r.slot) {
+			a.used.set(r.slot, true)
+		}
+	}
+	return a.lacking(refs).Count == 0
+}
+
 // read is [store.read] for the blocks of a file from first on, which may yet have to arrive.
 func (v *Volume) read(ino Inode, first int64, refs []ref, p []byte) error {
-	if v.IsPartial() {
-		if err := v.absence.await(ino, first, refs); err != nil {
-			return err
+	if a := v.absence; a != nil {
+		for a.evicting.RLock(); !a.use(refs); a.evicting.RLock() {
+			a.evicting.RUnlock()
+			if err := a.await(ino, first, refs); err != nil {
+				return err
+			}
 		}
+		defer a.evicting.RUnlock()
 	}
 	return v.store.read(refs, p)
 }

@@ -1,0 +1,89 @@
+package member
+
+// A witness keeps a cache while its leader asks it to. Package partial says what that is.
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/partial"
+	"github.com/driftwell/driftwell/internal/replica/store"
+)
+
+// cache is a run's cache, and what decides about it.
+type cache struct {
+	copy atomic.Pointer[partial.Copy]
+
+	mu      sync.Mutex
+	keeper  partial.Keeper
+	hasLeft bool
+}
+
+// KeepCache answers [partial.MethodKeep].
+func (m *Member) KeepCache() {
+	if r := m.view.Load().run; r != nil {
+		r.cache.mu.Lock()
+		defer r.cache.mu.Unlock()
+		r.cache.keeper.Want(m.node.Clock())
+	}
+}
+
+// tickCache never waits for a cache to end.
+func (r *run) tickCache() {
+	c := &r.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, last, v := r.node.Clock(), c.copy.Load(), r.view.Load()
+	mayRun := c.keeper.IsWanted(now) && !c.hasLeft && v.state == lifecycle.Witness && v.awake && r.Spec().CanUsePartialCopies()
+	if last != nil && !mayRun {
+		last.Fail(store.ErrClosed)
+	}
+	if last != nil && last.IsGone() {
+		last = nil
+		c.copy.Store(nil)
+	}
+	var sources []id.Node
+	if mayRun && last == nil && partial.CacheBytes(0, r.cacheRoomBytes()) >= partial.MinCacheBytes {
+		sources = r.cacheSources()
+	}
+	if source := c.keeper.Next(now, last != nil, sources); source != "" {
+		config := r.partialConfig(source)
+		config.Path, config.RoomBytes, config.Pace = filepath.Join(r.files.Dir, "cache"), r.cacheRoomBytes, r.newPacer(source).Admit
+		roomBytes := diskspace.Sampled(r.cacheRoomBytes)
+		config.Volume.MaySpill = func() bool { return roomBytes() > 0 }
+		c.copy.Store(partial.Start(config))
+	}
+}
+
+func (r *run) cacheRoomBytes() int64 { return diskspace.Room(diskspace.Stock, r.FreeBytes(), 0) }
+
+// cacheSources returns the members that are meant to have a full copy and are up: the nearest first, and the
+// primary last.
+func (r *run) cacheSources() (nodes []id.Node) {
+	group := r.driver.Status()
+	for _, m := range group.Members {
+		if m.Kind == driver.Full && r.node.Peers.Alive(m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b id.Node) int { return cmp.Compare(r.node.Peers.Distance(a), r.node.Peers.Distance(b)) })
+	return backupsFirst(nodes, group.Leader)
+}
+
+// drop returns once any cache has given back its disk. After forGood, no other begins.
+func (c *cache) drop(forGood bool) {
+	c.mu.Lock()
+	c.hasLeft = c.hasLeft || forGood
+	last := c.copy.Load()
+	c.mu.Unlock()
+	if last != nil {
+		last.Close()
+	}
+}
