@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
 var nearReadsMbit = flag.Float64("near-reads-mbit", 1000, "the rate of the links to the crowd in BenchmarkNearReads")
+var nearReadsSpareMiB = flag.Int64("near-reads-spare-mib", 0,
+	"if set, all that the crowd's disks can spare in BenchmarkNearReads, so that it gets a cache")
 
 // BenchmarkNearReads brings a crowd at once to a continent with no copy, and measures how soon its session reads
 // are answered there.
@@ -26,6 +29,11 @@ func BenchmarkNearReads(b *testing.B) {
 	for _, from := range Continents[0] {
 		for _, to := range Continents[crowd] {
 			c.Must(c.Slow(b.Context(), from, to, devcluster.Slowness{Mbit: *nearReadsMbit}))
+		}
+	}
+	if *nearReadsSpareMiB > 0 {
+		for _, site := range Continents[crowd] {
+			c.Must(c.FillDisk(b.Context(), site, *nearReadsSpareMiB<<20+diskspace.QueueReserveBytes))
 		}
 	}
 	spec := Quaystall().With(rig.Spec{"consistency": level, "placement": "auto", "archive": "none"})
@@ -61,13 +69,23 @@ func BenchmarkNearReads(b *testing.B) {
 		}
 	}
 	for _, e := range c.Events(service.Name) {
-		if e.Time.After(arrived) && slices.Contains([]string{"copy-started", "partial-copy", "copied"}, e.Kind) {
+		kinds := []string{"copy-started", "partial-copy", "copied", "planned-cache", "cache-opened", "cache-dropped"}
+		if e.Time.After(arrived) && slices.Contains(kinds, e.Kind) {
 			Progressf("%5.1f s %s %s: %s", e.Time.Sub(arrived).Seconds(), e.Node, e.Kind, e.Message)
 		}
 	}
 	Progressf("near reads in each second, %%: %s", strings.Join(shares, " "))
 	table, later := NewTable(b), reads.those(func(r request) bool { return r.Due >= arrival+nearFrom })
-	table.AtMost("until 90% of the crowd's reads are near", "%.0f s", nearFrom.Seconds(), 15)
+	if *nearReadsSpareMiB > 0 { // The target is for a site with room.
+		table.Notef("until 90% of the crowd's reads are near", "%.0f s", nearFrom.Seconds())
+	} else {
+		table.AtMost("until 90% of the crowd's reads are near", "%.0f s", nearFrom.Seconds(), 15)
+	}
 	table.Notef("near from then on", "%.2f%%", percent(len(later.those(isNear)), len(later)))
+	for _, m := range service.AwaitRedundant().Members {
+		if m.CacheBytes > 0 {
+			table.Notef("the cache at "+string(m.Node), "%d MiB", m.CacheBytes>>20)
+		}
+	}
 	table.Notef("the crowd's reads", "%s", percentiles(reads.times(func(r request) time.Duration { return r.Wait })))
 }

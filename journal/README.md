@@ -40,6 +40,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
 | [The cost of following](cost-of-following.md) | Where does a replica's processor time go, and why is replay no faster? |
 | [Partial copies](partial-copies.md) | Should a copy answer reads before it is whole? |
+| [A copy that is a cache](caches.md) | How does an edge serve a state that its disk cannot hold? |
 | [Bounds](bounds.md) | What happens when an app writes faster than a link or a disk can take? |
 | [Floods at the quota](quota-floods.md) | How does a write that cannot be refused in time spare the writes beside it? |
 | [Deletions](deletions.md) | Which small mechanisms for speed really pay? |

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/id"
@@ -42,7 +43,7 @@ func (r *run) tickCache() {
 	defer c.mu.Unlock()
 	now, last, v := r.node.Clock(), c.copy.Load(), r.view.Load()
 	mayRun := c.keeper.IsWanted(now) && !c.hasLeft && v.state == lifecycle.Witness && v.awake && r.Spec().CanUsePartialCopies()
-	if last != nil && !mayRun {
+	if last != nil && (!mayRun || r.hasBetterCacheSource(now)) {
 		last.Fail(store.ErrClosed)
 	}
 	if last != nil && last.IsGone() {
@@ -64,17 +65,29 @@ func (r *run) tickCache() {
 
 func (r *run) cacheRoomBytes() int64 { return diskspace.Room(diskspace.Stock, r.FreeBytes(), 0) }
 
-// cacheSources returns the members that are meant to have a full copy and are up: the nearest first, and the
-// primary last.
+// hasBetterCacheSource looks only at voters, since another may still be fetching its own copy.
+func (r *run) hasBetterCacheSource(now time.Duration) bool {
+	return slices.ContainsFunc(r.driver.Status().Members, func(m driver.MemberStatus) bool {
+		return m.Voter && r.couldFeed(m) && r.cache.keeper.Leaves(now, m.Node, r.node.Peers.Distance)
+	})
+}
+
+func (r *run) couldFeed(m driver.MemberStatus) bool {
+	return m.Kind == driver.Full && r.node.Peers.Alive(m.Node)
+}
+
+// cacheSources returns the nearest first. It spares the primary if another is about as near.
 func (r *run) cacheSources() (nodes []id.Node) {
-	group := r.driver.Status()
+	const aboutAsNear = 30 * time.Millisecond
+	group, distance := r.driver.Status(), map[id.Node]time.Duration{}
 	for _, m := range group.Members {
-		if m.Kind == driver.Full && r.node.Peers.Alive(m.Node) {
-			nodes = append(nodes, m.Node)
+		if r.couldFeed(m) {
+			nodes, distance[m.Node] = append(nodes, m.Node), r.node.Peers.Distance(m.Node)
 		}
 	}
-	slices.SortFunc(nodes, func(a, b id.Node) int { return cmp.Compare(r.node.Peers.Distance(a), r.node.Peers.Distance(b)) })
-	return backupsFirst(nodes, group.Leader)
+	distance[group.Leader] += aboutAsNear
+	slices.SortFunc(nodes, func(a, b id.Node) int { return cmp.Compare(distance[a], distance[b]) })
+	return nodes
 }
 
 // drop returns once any cache has given back its disk. After forGood, no other begins.

@@ -71,6 +71,14 @@ func (k *Keeper) Want(now time.Duration) { k.wantedUntil = now + KeepFor }
 // IsWanted reports whether a cache is to run, if the member can have one.
 func (k *Keeper) IsWanted(now time.Duration) bool { return now < k.wantedUntil }
 
+// Leaves reports whether the running cache is to end, because the best source is much nearer than its own. The feed's
+// delay decides how soon a client can read its own write. The caller then ends it.
+func (k *Keeper) Leaves(now time.Duration, best id.Node, distance func(id.Node) time.Duration) bool {
+	const muchNearer, leastLife = 50 * time.Millisecond, 10 * time.Second
+	hasLived := now-k.beganAt >= max(leastLife, 8*k.pause)
+	return k.isRunning && hasLived && distance(k.lastSource)-distance(best) >= muchNearer
+}
+
 // Next is told whether the last cache still runs, and which members could feed one, the nearest first.
 // It returns the source of a cache that is to begin now, or nothing.
 func (k *Keeper) Next(now time.Duration, isRunning bool, sources []id.Node) id.Node {

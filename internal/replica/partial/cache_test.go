@@ -100,3 +100,17 @@ func TestAKeeperStartsOnlyWhatIsWantedAndSeldom(t *testing.T) {
 		}
 	}
 }
+
+func TestACacheLeavesItsSourceOnlyForAMuchNearerOne(t *testing.T) {
+	distances := map[id.Node]time.Duration{"seoul": 235, "tokyo": 225, "newyork": 75}
+	distance := func(node id.Node) time.Duration { return distances[node] * time.Millisecond }
+	var k Keeper
+	k.Want(0)
+	k.Next(0, false, []id.Node{"seoul"})
+	if k.Leaves(time.Second, "newyork", distance) || k.Leaves(time.Minute, "tokyo", distance) {
+		t.Error("it leaves at once, or for little gain")
+	}
+	if !k.Leaves(time.Minute, "newyork", distance) {
+		t.Error("it stays with a far source")
+	}
+}
