@@ -315,10 +315,5 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 
 ## The last check of the promises
 
-`make promises JOBS=14` at 0720f22d was stopped after nine minutes. Of the scenarios that ended, 111 held and three did not. Eleven were interrupted, and the rest never began. None of the three is traced, or has a test of its own yet.
-
-| Scenario and seed | What it found | A guess |
-|---|---|---|
-| `queue-crashes`, 28100 | P43: one queued write of 72, at which the app dies, ended `in-doubt` with no effect, and nothing in the record explains that end. | A prompt cut listed it as running. |
-| `hungry-tenant`, 746026 | P68: a tenant with 128 MiB of memory wrote 400 MiB to `/tmp`. | `/tmp` is now in the layer, and counts as disk. Whether that stays within the tenant's terms was not checked. |
-| `hostile-tenant`, 527084 | P67: it has no case for `node prepare-reboot`, and then a command with a file of one node was refused. | The scenario is out of date. |
+`make promises JOBS=14` at 0720f22d was stopped after nine minutes. Of the scenarios that ended, 111 held and three did not. Eleven were interrupted, and the rest never began.
+[All three were faults of the scenarios](bugs/three-scenarios-were-wrong.md).

@@ -838,3 +838,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Automatic readers trusted too much](automatic-readers-trusted-too-much.md)
 - [Batches slowed a failover](batches-slowed-a-failover.md)
 - [A container's start could freeze its node for good](a-start-froze-its-node.md)
+- [Three scenarios broke promises that the product had kept](three-scenarios-were-wrong.md)

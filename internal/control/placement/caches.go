@@ -63,7 +63,8 @@ func (p *Planner) PlanCaches(situation Situation, edges []Edge) (changes []Cache
 		return changes
 	}
 	p.Memory.Caches = append(p.Memory.Caches, best.Name)
-	reason := fmt.Sprintf("no disk at %s can take a full copy, and its reads wait %.1f s in all each second", best.Site, saving)
+	reason := fmt.Sprintf("no disk at %s can take a full copy, and its reads wait %.1f s in all each second",
+		best.Site, saving)
 	return append(changes, CacheChange{Node: best.Name, IsAdded: true, Reason: reason})
 }
 

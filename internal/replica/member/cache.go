@@ -42,7 +42,8 @@ func (r *run) tickCache() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, last, v := r.node.Clock(), c.copy.Load(), r.view.Load()
-	mayRun := c.keeper.IsWanted(now) && !c.hasLeft && v.state == lifecycle.Witness && v.awake && r.Spec().CanUsePartialCopies()
+	isAwakeWitness := !c.hasLeft && v.state == lifecycle.Witness && v.awake
+	mayRun := c.keeper.IsWanted(now) && isAwakeWitness && r.Spec().CanUsePartialCopies()
 	if last != nil && (!mayRun || r.hasBetterCacheSource(now)) {
 		last.Fail(store.ErrClosed)
 	}
@@ -56,7 +57,8 @@ func (r *run) tickCache() {
 	}
 	if source := c.keeper.Next(now, last != nil, sources); source != "" {
 		config := r.partialConfig(source)
-		config.Path, config.RoomBytes, config.Pace = filepath.Join(r.files.Dir, "cache"), r.cacheRoomBytes, r.newPacer(source).Admit
+		config.Path, config.Pace = filepath.Join(r.files.Dir, "cache"), r.newPacer(source).Admit
+		config.RoomBytes = r.cacheRoomBytes
 		roomBytes := diskspace.Sampled(r.cacheRoomBytes)
 		config.Volume.MaySpill = func() bool { return roomBytes() > 0 }
 		c.copy.Store(partial.Start(config))

@@ -43,7 +43,8 @@ func intruderScenarios() []Scenario {
 	return []Scenario{
 		{Name: "flooding-client", About: "another service's clients hold streams that they do not read, slow reads, hanging writes and large queued ones", Nodes: 3, Service: plain, Play: floodingClient},
 		{Name: "hostile-code", About: "a tenant's code, images, import and specs reach for a node's files and ports", Nodes: 3, Service: plain, Play: hostileCode},
-		{Name: "hungry-tenant", About: "a small tenant's app takes CPU, log, descriptors, threads, memory and disk", Nodes: 3, Service: plain, Play: hungryTenant},
+		{Name: "hungry-tenant", About: "a small tenant's app takes CPU, log, descriptors, threads, memory and disk",
+			Nodes: 3, Service: plain, Play: hungryTenant},
 		{Name: "hostile-network", About: "the network listens to peers and commands, and poses as each end", Nodes: 3, Service: plain, Play: hostileNetwork},
 	}
 }
