@@ -73,6 +73,9 @@ func (f *clusterFlags) config(cmd *cobra.Command, args []string) (config setup.C
 	if f.dir == "" {
 		return config, errors.New("--dir cannot be empty")
 	}
+	if cmd.Flags().Changed("config") || cmd.Flags().Changed("trust") {
+		return config, errors.New("this command takes no --config or --trust: name the cluster's directory with --dir")
+	}
 	config.Dir = f.dir
 	config.Machines, err = f.machines(args)
 	if err != nil {

@@ -41,6 +41,7 @@ func TestClusterCreateRefusesBeforeItChangesAnything(t *testing.T) {
 		"root@a":                           "root@a is named twice",
 		"Tokyo=root@c":                     "is not a name",
 		"--domain https://apps.example":    "--domain: ",
+		"--config other.yaml":              "takes no --config",
 		"--site c=oslo":                    "no machine has that name",
 		"--address a=127.0.0.1":            "that other machines can reach",
 		"--archive bucket":                 "s3://",

@@ -199,7 +199,13 @@ func (r *run) startAgent(i int) (plan.Build, error) {
 	case reply.Program.SHA256 != r.Program.SHA256:
 		return plan.Build{}, errors.New("the program's file has changed while it was sent")
 	}
-	m.Found, m.Local = reply.Found, ownAddress(reply.Addresses, m.Address, m.Local)
+	m.Found = reply.Found
+	for _, listed := range r.state.Home.Listed { // An earlier run's --address still counts.
+		if listed.Node == m.Node && listed.Address.IsValid() && !r.Machines[i].Address.IsValid() {
+			m.Address = listed.Address
+		}
+	}
+	m.Local = ownAddress(reply.Addresses, m.Address, m.Local)
 	return reply.Program, nil
 }
 

@@ -161,6 +161,7 @@ func TestCredentialsThatAreCutShortClaimTheMachineButMakeNoMember(t *testing.T) 
 
 func TestAnExaminationReportsAllThatStandsInTheWay(t *testing.T) {
 	b := newBench(t)
+	t.Setenv("HOME", t.TempDir()) // The examination removes it.
 	b.findings = `[{"check": "catalog", "verdict": "failure"}, {"check": "credentials", "verdict": "warning"},
 		{"check": "fuse", "verdict": "failure", "detail": "none", "remedy": "load it"},
 		{"check": "disk syncs", "verdict": "warning", "detail": "slow", "remedy": "use an SSD"}]`

@@ -88,6 +88,9 @@ func (m *Machine) consultDoctor(ctx context.Context, found plan.Found, files pla
 func tryStore(ctx context.Context, location string, variables map[string]string) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	if err := os.Unsetenv("HOME"); err != nil { // A unit has none, and so finds no ~/.aws.
+		return err
+	}
 	for name, value := range variables {
 		if err := os.Setenv(name, value); err != nil {
 			return err

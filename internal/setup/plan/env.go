@@ -21,7 +21,9 @@ const (
 
 // IsPlain reports whether text can stand as a value in an [Env], where systemd would take it literally.
 func IsPlain(text string) bool {
-	isSpecial := func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) || strings.ContainsRune(`"'\$`, r) }
+	isSpecial := func(r rune) bool {
+		return unicode.IsSpace(r) || unicode.IsControl(r) || strings.ContainsRune(`"'\$`, r)
+	}
 	return text != "" && text[0] != '-' && !strings.ContainsFunc(text, isSpecial)
 }
 

@@ -171,6 +171,7 @@ func (w *world) writesOf(s *State, action Action, i int) []func() {
 	certify := func() { m.Node, m.Joined = m.Name, []Flag{{"site", string(m.Site)}, {"domain", s.Domain()}} }
 	switch action {
 	case Install:
+		w.isSettled = false
 		files, isNew := s.FilesFor(s.Machines[i]), m.Program != s.Wish.Program || !m.HasUnits
 		w.require(!s.Wish.Program.isOlderThan(m.Program), "%s gets an older program", m.Name)
 		return []func(){

@@ -63,6 +63,8 @@ func (s *State) Took(step Step) {
 		s.surveyed = true
 	case Start, Restart:
 		s.awaited, s.settled = false, false
+	case Install: // It can take long, and a restart must go by how the cluster stands then.
+		s.settled = false
 	case Await:
 		s.awaited = true
 	case Settle:
