@@ -13,6 +13,7 @@ package hugepages
 import (
 	"bytes"
 	"context"
+	"maps"
 	"os"
 	"strings"
 	"sync"
@@ -36,6 +37,8 @@ const (
 	restFactor = 20
 	// refusalRest follows a move that has failed, since the kernel may have compacted memory in vain.
 	refusalRest = time.Second
+	// Go gives pages back, which splits a huge one. No range is tried again within retryAfter.
+	retryAfter = 5 * time.Minute
 )
 
 // Keep goes on until stop is called. It does nothing if the operator has turned huge pages off.
@@ -46,10 +49,10 @@ func Keep() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		moved := ranges{}
+		tried := attempts{}
 		for used := threads.CPUTime(); notify.Sleep(ctx, lookInterval); used = threads.CPUTime() {
 			if (threads.CPUTime() - used).Seconds() >= busyCores*lookInterval.Seconds() {
-				moved = moved.moveDense(ctx, anonymousRanges())
+				tried.moveDense(ctx, anonymousRanges())
 			}
 		}
 	})
@@ -81,26 +84,24 @@ func anonymousRanges() (starts []uintptr) {
 	return starts
 }
 
-// ranges has the starts of those that have been moved.
-type ranges map[uintptr]bool
+// attempts has the time of each range's last move, by its start. To move one that is still whole costs little.
+type attempts map[uintptr]time.Time
 
-// moveDense returns the ranges that are now huge pages. A range that has lost a page since its move has been split.
-func (before ranges) moveDense(ctx context.Context, starts []uintptr) ranges {
-	moved := ranges{}
+func (tried attempts) moveDense(ctx context.Context, starts []uintptr) (moved int) {
+	maps.DeleteFunc(tried, func(_ uintptr, at time.Time) bool { return time.Since(at) >= retryAfter })
 	for _, start := range starts {
-		switch missing := missingPages(start); {
-		case missing == 0 && before[start]:
-			moved[start] = true
-		case missing <= maxMissing && ctx.Err() == nil:
-			began := time.Now()
-			_, _, errno := unix.Syscall(unix.SYS_MADVISE, start, hugeBytes, unix.MADV_COLLAPSE)
-			moved[start] = errno == 0
-			if rest := restFactor * time.Since(began); errno == 0 {
-				notify.Sleep(ctx, rest)
-			} else {
-				notify.Sleep(ctx, max(rest, refusalRest))
-			}
+		if _, isRecent := tried[start]; isRecent || ctx.Err() != nil || missingPages(start) > maxMissing {
+			continue
 		}
+		tried[start] = time.Now()
+		_, _, errno := unix.Syscall(unix.SYS_MADVISE, start, hugeBytes, unix.MADV_COLLAPSE)
+		rest := restFactor * time.Since(tried[start])
+		if errno == 0 {
+			moved++
+		} else {
+			rest = max(rest, refusalRest)
+		}
+		notify.Sleep(ctx, rest)
 	}
 	return moved
 }

@@ -29,12 +29,16 @@ func TestOnlyDenseRangesAreMovedAndTheyKeepTheirBytes(t *testing.T) {
 		t.Skip("this kernel does not leave huge pages to the process")
 	}
 
-	missingBefore, moved := missingPages(starts[1]), ranges{}.moveDense(t.Context(), starts)
-	isHuge, wasTried := moved[starts[0]] // The kernel may have none to spare.
-	if !wasTried || isHuge && missingPages(starts[0]) > 0 || !bytes.HasPrefix(dense, want) {
-		t.Errorf("the dense range: tried %v, moved %v, %d pages missing", wasTried, isHuge, missingPages(starts[0]))
+	missingBefore, tried := missingPages(starts[1]), attempts{}
+	moved := tried.moveDense(t.Context(), starts) // The kernel may have no huge page to spare.
+	first, wasTried := tried[starts[0]]
+	if !wasTried || moved > 0 && missingPages(starts[0]) > 0 || !bytes.HasPrefix(dense, want) {
+		t.Errorf("the dense range: tried %v, moved %d, %d pages missing", wasTried, moved, missingPages(starts[0]))
 	}
-	if _, wasTried := moved[starts[1]]; wasTried || missingPages(starts[1]) != missingBefore {
+	if len(tried) > 1 || missingPages(starts[1]) != missingBefore {
 		t.Errorf("the sparse range lacks %d pages, and lacked %d", missingPages(starts[1]), missingBefore)
+	}
+	if tried.moveDense(t.Context(), starts) > 0 || !tried[starts[0]].Equal(first) {
+		t.Error("a range was tried again at once")
 	}
 }
