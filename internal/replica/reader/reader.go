@@ -210,6 +210,9 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 		return
 	}
 	r.noteWrites(version, view)
+	// The supervisor has already set a time for the next move, and no read needs an earlier one.
+	isPlanned := r.current.advances() && r.newest != nil && r.current.at != r.newest && r.spare == nil
+	isWanted := r.demand.open || len(r.waiters) > 0
 	r.setNewest(&point{view: view, version: version, held: held})
 	r.keepUp()
 	for _, in := range []*instance{r.current, r.starting} {
@@ -219,7 +222,7 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 	}
 	r.unshown = locks.History{}
 	r.schedule.noteLocks(held)
-	if r.current != nil || r.demand.open {
+	if r.current != nil && (isWanted || !isPlanned) || r.demand.open {
 		r.wakeSupervisor()
 	}
 }
