@@ -43,12 +43,16 @@ func (t Token) IsWithin(release id.Release) bool {
 // key must stay the same across a name's incarnations. That lets a node verify
 // a token of an incarnation that has ended, or that it has not yet heard of.
 func (t Token) Sign(key []byte) string {
-	return string(t.appendSigned(make([]byte, 0, maxTokenChars), key))
-}
-
-func (t Token) appendSigned(text, key []byte) []byte {
 	mac := signerFor(key)
 	defer signers.Put(mac)
+	if mac.lastText == "" || mac.last != t {
+		mac.last, mac.lastText = t, string(mac.appendSigned(make([]byte, 0, maxTokenChars), t))
+	}
+	return mac.lastText
+}
+
+func (mac *signer) appendSigned(text []byte, t Token) []byte {
+	mac.Reset()
 	w := wire.Writer(mac.scratch[:0])
 	w.Byte(plainFormat)
 	w.Uint(uint64(t.Service.Incarnation))
@@ -67,13 +71,15 @@ type signer struct {
 	key []byte
 	// scratch holds a token's fields, with its service's name and then its signature after them.
 	scratch [96]byte
+	// Most responses of a busy service show the same version as the one before.
+	last     Token
+	lastText string
 }
 
 var signers sync.Pool
 
 func signerFor(key []byte) *signer {
 	if s, ok := signers.Get().(*signer); ok && hmac.Equal(s.key, key) {
-		s.Reset()
 		return s
 	}
 	return &signer{Hash: hmac.New(sha256.New, key), key: bytes.Clone(key)}
@@ -84,9 +90,11 @@ func signerFor(key []byte) *signer {
 func Verify(key []byte, service, text string) (Token, error) {
 	t, wellFormed := decode(text)
 	t.Service.Name = service
+	mac := signerFor(key)
+	defer signers.Put(mac)
 	// Comparing the whole text covers the format byte and the length, and
 	// leaves each token exactly one spelling.
-	if !wellFormed || !hmac.Equal(t.appendSigned(make([]byte, 0, maxTokenChars), key), []byte(text)) {
+	if !wellFormed || !hmac.Equal(mac.appendSigned(make([]byte, 0, maxTokenChars), t), []byte(text)) {
 		return Token{}, ErrForged
 	}
 	return t, nil

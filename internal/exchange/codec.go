@@ -167,26 +167,55 @@ func decodeOutcome(kind byte, r *wire.Reader) (*Answer, error) {
 // CodeHeader codes a header. It keeps names without values, by which net/http is told not to add
 // a field of its own.
 func CodeHeader(c wire.Codec, header *http.Header) {
-	text := func(value *string) { wire.Text(c, value) }
 	if c.W != nil {
 		c.W.Uint(uint64(len(*header)))
 		for name, values := range *header {
 			c.W.Text(name)
-			wire.List(c, &values, text)
+			c.W.Uint(uint64(len(values)))
+			for _, value := range values {
+				c.W.Text(value)
+			}
 		}
 		return
 	}
 	fields := c.R.Count()
+	next := sharedTexts(c.R, fields)
 	all := make([]string, 0, min(fields, 64)) // one allocation for most headers
 	for *header = make(http.Header, cap(all)); fields > 0 && c.R.Err() == nil; fields-- {
-		name, values := c.R.Text(), []string(nil)
+		name, values := next(), []string(nil)
 		if count := c.R.Count(); count > 0 {
 			all = slices.Grow(all[len(all):], count)[:count]
 			values = slices.Clip(all)
 		}
 		for i := range values {
-			text(&values[i])
+			values[i] = next()
 		}
 		(*header)[name] = values
+	}
+}
+
+// sharedTexts returns [wire.Reader.Text] for the header of so many fields that r has come to. The strings of a
+// short one share one allocation, which any of them keeps alive.
+func sharedTexts(r *wire.Reader, fields int) func() string {
+	const maxSharedBytes = 1 << 10
+	ahead, after := *r, r.Len()
+	for ; fields > 0 && ahead.Err() == nil && r.Len()-ahead.Len() <= maxSharedBytes; fields-- {
+		ahead.Bytes()
+		for range ahead.Count() {
+			ahead.Bytes()
+		}
+	}
+	var shared string
+	if size := r.Len() - ahead.Len(); ahead.Err() == nil && size <= maxSharedBytes {
+		whole := *r
+		shared, after = string(whole.Raw(size)), ahead.Len()
+	}
+	return func() string {
+		text := r.Bytes()
+		if shared == "" || r.Err() != nil {
+			return string(text)
+		}
+		end := len(shared) - (r.Len() - after)
+		return shared[end-len(text) : end]
 	}
 }

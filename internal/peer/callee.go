@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // maxCalls bounds the calls being handled for one connection. More are not sent.
@@ -21,12 +22,12 @@ type callee struct {
 	writer frameWriter
 
 	mu      sync.Mutex
-	running map[uint64]context.CancelFunc
+	running map[uint64]*notify.LazyContext
 }
 
 // answerCalls returns when conn fails, and then cancels the calls that are left.
 func (s *server) answerCalls(from id.Node, conn net.Conn) {
-	c := &callee{server: s, from: from, running: map[uint64]context.CancelFunc{}}
+	c := &callee{server: s, from: from, running: map[uint64]*notify.LazyContext{}}
 	// A handler has nothing left to do, so it may as well wait for room.
 	c.writer = frameWriter{conn: conn, hasRoom: func() bool { return true }, fail: func() { _ = conn.SetReadDeadline(time.Now()) }}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -90,15 +91,16 @@ func (c *callee) admit(ctx context.Context, number uint64) (context.Context, boo
 	if len(c.running) == maxCalls {
 		return nil, false
 	}
-	ctx, c.running[number] = context.WithCancel(ctx)
-	return ctx, true
+	own := notify.WithLazyCancel(ctx)
+	c.running[number] = own
+	return own, true
 }
 
 func (c *callee) cancel(number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cancel := c.running[number]; cancel != nil {
-		cancel()
+	if call := c.running[number]; call != nil {
+		call.Cancel(nil)
 	}
 }
 
