@@ -24,7 +24,7 @@ func (a *App) Connect(ctx context.Context, port int, client string) (stream.Conn
 	if err != nil {
 		return nil, err
 	}
-	tcp := socket.New(dialled.(*net.TCPConn))
+	tcp := socket.Under(dialled)
 	socket.LimitBuffers(tcp, stream.SocketBytes)
 	tcp.Charge(client, tcp.Reset)
 	end := a.WatchEnd(tcp)
