@@ -106,7 +106,7 @@ func (c *Container) dialFrom(ctx context.Context, nodeAddress4, nodeAddress6 net
 // dialAddress makes one connection, within the shares of the container's service and tenant.
 func (c *Container) dialAddress(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error) {
 	hasDescriptor := false
-	dialed, err := c.handshakes.dial(ctx, func(work func() error) error {
+	conn, err := c.handshakes.dial(ctx, func(work func() error) error {
 		hasDescriptor = hasDescriptor || c.runtime.descriptors.Take(c.holder(), 1)
 		hasRoom := hasDescriptor && (c.tenant == nil || c.tenant.backlog.admit(c, to.Port()))
 		if !hasRoom && c.hasListener(to.Port()) { // Callers take a wait to show that the app still listens.
@@ -114,16 +114,16 @@ func (c *Container) dialAddress(ctx context.Context, from netip.Addr, to netip.A
 		}
 		return inNetwork(c.network, work)
 	}, from, to)
+	var dialed *socket.Conn
+	if err == nil {
+		if dialed = socket.New(conn.(*net.TCPConn)); c.tenant != nil {
+			c.uncharged.addDialed(dialed)
+		}
+	}
 	if hasDescriptor {
 		c.runtime.descriptors.Assign(c.holder(), 1, dialed)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if c.tenant != nil {
-		c.uncharged.addDialed(dialed)
-	}
-	return dialed, nil
+	return conn, err
 }
 
 func (c *Container) hasListener(port uint16) bool {

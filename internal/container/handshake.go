@@ -10,15 +10,14 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/socket"
 )
 
 // A handshake over loopback takes microseconds. One that gets no reply in this time, which doubles, is begun again.
@@ -40,10 +39,7 @@ type handshakes struct {
 }
 
 func (h *handshakes) turnAt(port uint16) chan struct{} {
-	turn, exists := h.turns.Load(port)
-	if !exists {
-		turn, _ = h.turns.LoadOrStore(port, make(chan struct{}, 1))
-	}
+	turn, _ := h.turns.LoadOrStore(port, make(chan struct{}, 1))
 	return turn.(chan struct{})
 }
 
@@ -51,101 +47,67 @@ func (h *handshakes) turnAt(port uint16) chan struct{} {
 // and tries again later if that returns errNoRoom.
 func (h *handshakes) dial(
 	ctx context.Context, within func(func() error) error, from netip.Addr, to netip.AddrPort,
-) (*socket.Conn, error) {
-	fd, err := h.connectInTurn(ctx, within, from, to)
-	if err != nil {
-		return nil, err
-	}
-	return socket.Adopt(fd, localAddress(fd), net.TCPAddrFromAddrPort(to))
-}
-
-func (h *handshakes) connectInTurn(
-	ctx context.Context, within func(func() error) error, from netip.Addr, to netip.AddrPort,
-) (fd int, err error) {
+) (conn net.Conn, err error) {
 	turn := h.turnAt(to.Port())
 	select {
 	case turn <- struct{}{}:
 		defer func() { <-turn }()
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return nil, ctx.Err()
 	}
 	unplaced := 0
-	for wait := firstHandshakeWait; ctx.Err() == nil; wait = min(2*wait, maxHandshakeWait) {
+	for wait := firstHandshakeWait; ; wait = min(2*wait, maxHandshakeWait) {
+		// The dialer's own connect then only reports how the handshake has ended. Loopback needs no keep-alive probes.
+		dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) (err error) {
+			held := raw.Control(func(fd uintptr) { err = shakeHands(int(fd), from, to, wait) })
+			return errors.Join(held, err)
+		}}
 		err = within(func() (err error) {
-			fd, err = connect(from, to, wait)
-			if err == nil && h.hasBeenFull.Load() && unplaced < maxUnplaced && lacksPlace(fd, to) {
+			conn, err = dialer.DialContext(ctx, "tcp", to.String())
+			if err == nil && h.hasBeenFull.Load() && unplaced < maxUnplaced && lacksPlace(conn) {
 				unplaced++
-				return errors.Join(errIgnored, unix.Close(fd))
+				return errors.Join(errIgnored, conn.Close())
 			}
 			return err
 		})
 		if errors.Is(err, errNoRoom) {
-			notify.Sleep(ctx, wait)
+			if !notify.Sleep(ctx, wait) {
+				return nil, ctx.Err()
+			}
 		} else if errors.Is(err, errIgnored) {
 			h.hasBeenFull.Store(true)
 		} else {
-			return fd, err
+			return conn, err
 		}
 	}
-	return 0, ctx.Err()
 }
 
 // lacksPlace reports whether the far end, in the calling thread's network, still awaits the handshake's last packet.
-func lacksPlace(fd int, to netip.AddrPort) bool {
-	far, err := lookUpSocket(net.TCPAddrFromAddrPort(to), localAddress(fd))
+func lacksPlace(conn net.Conn) bool {
+	far, err := lookUpSocket(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
 	return err == nil && far[diagStateOffset] == unix.BPF_TCP_SYN_RECV
 }
 
-// connect returns a socket that does not block. Loopback needs no keep-alive probes.
-func connect(from netip.Addr, to netip.AddrPort, wait time.Duration) (fd int, err error) {
-	family := unix.AF_INET6
-	if to.Addr().Is4() {
-		family = unix.AF_INET
-	}
-	if fd, err = unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
-		return 0, os.NewSyscallError("socket", err)
-	}
-	if err := shakeHands(fd, from, to, wait); err != nil {
-		_ = unix.Close(fd) // Nothing was sent.
-		return 0, &net.OpError{Op: "dial", Net: "tcp", Addr: net.TCPAddrFromAddrPort(to), Err: err}
-	}
-	return fd, nil
-}
-
+// shakeHands returns nil once the listener has accepted or refused.
 func shakeHands(fd int, from netip.Addr, to netip.AddrPort, wait time.Duration) error {
-	// The first two allow an address that no interface has, and leave the choice of a port to connect,
+	// These allow an address that no interface has, and leave the choice of a port to connect,
 	// which alone can share one between connections.
 	err := errors.Join(
 		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_FREEBIND, 1),
 		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
-		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, 1),
 		unix.Bind(fd, socketAddress(from, 0)),
 	)
 	if err != nil {
 		return err
 	}
 	if err := unix.Connect(fd, socketAddress(to.Addr(), to.Port())); !errors.Is(err, unix.EINPROGRESS) {
-		return os.NewSyscallError("connect", err)
-	}
-	polled := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}
-	ready, err := unix.Poll(polled, int(wait.Milliseconds()))
-	if ready == 0 || errors.Is(err, unix.EINTR) {
-		return errIgnored
-	} else if err != nil || polled[0].Revents == unix.POLLOUT {
 		return err
 	}
-	return os.NewSyscallError("connect", unix.Connect(fd, socketAddress(to.Addr(), to.Port()))) // It says what went wrong.
-}
-
-func localAddress(fd int) *net.TCPAddr {
-	address, _ := unix.Getsockname(fd) // fails only for a bad descriptor
-	switch a := address.(type) {
-	case *unix.SockaddrInet4:
-		return &net.TCPAddr{IP: a.Addr[:], Port: a.Port}
-	case *unix.SockaddrInet6:
-		return &net.TCPAddr{IP: a.Addr[:], Port: a.Port}
+	ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(wait.Milliseconds()))
+	if ready == 0 || errors.Is(err, unix.EINTR) {
+		return errIgnored
 	}
-	return new(net.TCPAddr)
+	return err
 }
 
 func socketAddress(ip netip.Addr, port uint16) unix.Sockaddr {

@@ -34,7 +34,7 @@ const maxCallBytes = 256 << 10
 // and WriteTo, so that a type that wraps it sees every byte.
 type Conn struct {
 	net.Conn
-	tcp           tcpSocket
+	tcp           *net.TCPConn
 	raw           syscall.RawConn
 	reads, writes transfer
 	broken        breakage
@@ -54,9 +54,7 @@ type transfer struct {
 }
 
 // New takes over tcp.
-func New(tcp *net.TCPConn) *Conn { return newConn(tcp) }
-
-func newConn(tcp tcpSocket) *Conn {
+func New(tcp *net.TCPConn) *Conn {
 	c := &Conn{Conn: tcp, tcp: tcp}
 	c.raw, _ = tcp.SyscallConn() // fails only for the zero TCPConn
 	c.reads.step, c.writes.step = c.receive, c.send
@@ -112,8 +110,6 @@ func (c *Conn) run(t *transfer, op string, p []byte, drive func(func(uintptr) bo
 		err = failed.Err
 	} else if err == nil {
 		err = os.NewSyscallError(op, t.errno)
-	} else if !errors.Is(err, os.ErrDeadlineExceeded) { // A file has another error for that.
-		err = net.ErrClosed
 	}
 	return t.done, &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 }

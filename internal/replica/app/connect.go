@@ -24,7 +24,7 @@ func (a *App) Connect(ctx context.Context, port int, client string) (stream.Conn
 	if err != nil {
 		return nil, err
 	}
-	tcp := socket.Under(dialled)
+	tcp := socket.New(dialled.(*net.TCPConn))
 	socket.LimitBuffers(tcp, stream.SocketBytes)
 	tcp.Charge(client, tcp.Reset)
 	end := a.WatchEnd(tcp)
