@@ -308,6 +308,11 @@ bench-reads: can-run
 bench-slow-copy: can-run
 	$(BENCH) -timeout 1h -bench 'SlowCopy$$' -state-mib 256 $(BENCHFLAGS)
 
+## bench-stalls: a spell of stalls at a gateway, at the near voter and at the primary (5 minutes, 24 cores)
+.PHONY: bench-stalls
+bench-stalls: can-run
+	$(BENCH) -bench 'Stalls$$' -state-mib 256 $(BENCHFLAGS)
+
 ## bench-starved: a primary whose machine cannot serve its continent, with a copy across an ocean (2 minutes, 16 cores)
 .PHONY: bench-starved
 bench-starved: can-run

@@ -105,7 +105,7 @@ func BenchmarkFlashCrowd(b *testing.B) {
 				crowd.Store(int32(continent))
 				if *crowdFault > 0 && len(d.faults) == 0 {
 					Hold(b, *crowdFault)
-					d.strike("loses power", d.stage.powerOff)
+					d.strike(d.clients.Elapsed(), "loses power", d.stage.powerOff)
 				}
 				for status := (status.Service{}); ContinentOf(string(status.Primary.Site)) != continent; Hold(b, statusEvery/4) {
 					if _ = d.Cluster.TryJSON(&status, "status", d.Name); d.clients.Elapsed()-moved.from > fullDay/2 {

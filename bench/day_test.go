@@ -137,10 +137,14 @@ func (d *day) gather() {
 	slices.SortStableFunc(d.events, func(a, b event.Event) int { return a.Time.Compare(b.Time) })
 }
 
-// strike does something to the primary's node.
-func (d *day) strike(what string, fault func(node string)) {
-	node := d.Primary()
+// strike does something to the primary's node at a time. The questions that come first take round trips.
+func (d *day) strike(at time.Duration, what string, fault func(node string)) {
+	const gatherAhead, askAhead = 3 * time.Second, 600 * time.Millisecond
+	d.until(at - gatherAhead)
 	d.gather()
+	d.until(at - askAhead)
+	node := d.Primary()
+	d.until(at)
 	d.faults = append(d.faults, mark{d.clients.Elapsed(), node + " " + what})
 	d.clients.Notef("%s %s", node, what)
 	Progressf("%s %s", node, what)

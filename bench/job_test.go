@@ -101,10 +101,8 @@ func runDay(b *testing.B, level string) {
 	// A node that dies takes its events with it.
 	d.until(length/3 - min(byHandWithin, length/30))
 	d.gather()
-	d.until(length / 3)
-	d.strike("loses power", d.stage.powerOff)
-	d.until(length * 2 / 3)
-	d.strike("is cut off", d.stage.cutOff)
+	d.strike(length/3, "loses power", d.stage.powerOff)
+	d.strike(length*2/3, "is cut off", d.stage.cutOff)
 	d.until(length)
 	d.end()
 
