@@ -46,6 +46,7 @@ func (r *route) choose(c choice, primaryWorks bool) (s selection, ok bool) {
 	for node, m := range r.members {
 		s.usual = m.reads.UsualAppTime(s.usual)
 		next := balance.Candidate{Target: &m.reads, Trip: r.peers.RTT(node), Primary: primaryWorks && node == r.primary}
+		next.Stall = r.stallAt(node)
 		if next.Primary {
 			read.Patient = c.allowance > next.Trip
 			if c.lacksIndex() { // A copy at this site is as good as the primary, and spares it the work.

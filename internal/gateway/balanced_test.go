@@ -266,3 +266,19 @@ func TestChoosingATargetAllocatesNothing(t *testing.T) {
 		t.Errorf("it allocates %v times", allocations)
 	}
 }
+
+func TestReadsLeaveAStalledPrimaryForANearCopyButCrossNoOcean(t *testing.T) {
+	for toCopy, stays := range map[time.Duration]bool{toNext: false, 75 * ms: true} {
+		testIndexed(t, 0, toCopy, func(t *testing.T, w *indexedWorld) {
+			w.svc.Members = []id.Node{"a", "b"}
+			w.cfg.StallAt = func(node id.Node) time.Duration { return map[id.Node]time.Duration{"a": time.Second}[node] }
+			primary := &modelReader{node: "a", slots: make(chan struct{}, 2), takes: taking(ms)}
+			w.set("a", primary.serve)
+			w.set("b", (&modelReader{node: "b", slots: make(chan struct{}, 2), takes: taking(ms)}).serve)
+			w.offerer("/session")(100, time.Second)
+			if r := w.offerer("/session")(100, time.Second); (r.share(primary) > 0.5) != stays {
+				t.Errorf("with the copy %v away, reads were served by %v", toCopy, r.servedBy)
+			}
+		})
+	}
+}

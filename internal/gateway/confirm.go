@@ -63,5 +63,8 @@ func (cfg *Config) newRoute(service id.Service) (r *route) {
 	index.Workers = cfg.Workers
 	r = newRoute(cfg.Peers, index, cfg.Confirmer.VotersOf(service))
 	r.detour.others = cfg.otherNodes
+	if cfg.StallAt != nil {
+		r.stallAt = cfg.StallAt
+	}
 	return r
 }

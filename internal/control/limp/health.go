@@ -56,6 +56,15 @@ func (h Health) Drag() time.Duration {
 	return Delay(h.Peak)
 }
 
+// ReadDelay is what the node's present strain adds to a read. It lies between what real hosts have added to the mean
+// and to the p99.
+func (h Health) ReadDelay() time.Duration {
+	if h.Strain < ailingStrain {
+		return 0
+	}
+	return Delay(h.Strain) / 2
+}
+
 // Delay estimates how much longer a node under a strain takes to answer a message. See journal/noisy-hosts.md.
 func Delay(strain float64) time.Duration {
 	const atHalf = 40 * time.Millisecond

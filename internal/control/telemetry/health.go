@@ -41,6 +41,8 @@ type HealthBoard struct {
 	heard map[id.Node]heardHealth
 	// strainedUntil is when the last of those that told of strain runs out.
 	strainedUntil time.Time
+	// stalling counts those in heard that have a [limp.Health.ReadDelay], so that a calm cluster's reads take no lock.
+	stalling atomic.Int32
 }
 
 type heardHealth struct {
@@ -55,6 +57,12 @@ func NewHealthBoard(peers *peer.Mesh, nodes func() []catalog.Node) *HealthBoard 
 		until := time.Now().Add(believedFor * b.interval())
 		b.mu.Lock()
 		defer b.mu.Unlock()
+		if b.heard[from].ReadDelay() > 0 {
+			b.stalling.Add(-1)
+		}
+		if health.ReadDelay() > 0 {
+			b.stalling.Add(1)
+		}
 		b.heard[from] = heardHealth{health, until}
 		if health.Strained() {
 			if !time.Now().Before(b.strainedUntil) {
@@ -92,6 +100,14 @@ func (b *HealthBoard) Of(node id.Node) limp.Health {
 		return heard.Health
 	}
 	return limp.Health{}
+}
+
+// StallAt returns what a read is spared by avoiding a node. One that has come in at this node is spared nothing.
+func (b *HealthBoard) StallAt(node id.Node) time.Duration {
+	if b.stalling.Load() == 0 || node == b.peers.Self() {
+		return 0
+	}
+	return b.Of(node).ReadDelay()
 }
 
 // AnyStrained reports whether any other node has lately been under strain.

@@ -5,7 +5,7 @@
 // only the share that it cannot serve in time. Four rules stand beside that one.
 //
 //   - A member that could not answer a read is left alone for a while, and then tried with one (standing.go).
-//   - A member whose machine is short of CPU counts as further away (toll.go).
+//   - A member whose machine is short of CPU, or is stalled by its host, counts as further away (toll.go).
 //   - While writes queue at the primary, it counts as further away (writes.go).
 //   - A read that waits at a member which has slowed down is also sent to one that has room (hedge.go).
 //
@@ -40,7 +40,9 @@ type Target struct {
 // Candidate is a member that could be sent a read.
 type Candidate struct {
 	*Target
-	Trip    time.Duration
+	Trip time.Duration
+	// Stall is how long its host's stalls are expected to delay a read.
+	Stall   time.Duration
 	Primary bool
 }
 

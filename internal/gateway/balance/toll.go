@@ -10,6 +10,8 @@ const (
 	unitToll = 20 * time.Millisecond
 	// primaryTolls is how many times a copy's toll the primary charges. If both are full, the copy gets the reads.
 	primaryTolls = 2
+	// maxStallToll keeps stalls alone from sending reads across an ocean.
+	maxStallToll = 25 * time.Millisecond
 	// refusalToll is about what a refusal costs a client. For a higher toll, the primary takes no copy's excess.
 	refusalToll = time.Second
 	// pressureLife is for how long a report holds. A member that has lost all of its reads then gets one again.
@@ -29,10 +31,10 @@ func (t *toll) NotePressure(now time.Duration, runQueue float64) {
 
 // tollFor returns how much further away than it is the candidate counts for a read.
 func (c Candidate) tollFor(now time.Duration, read Read) time.Duration {
-	if now-c.reportedAt > pressureLife {
-		return 0
+	toll := min(c.Stall, maxStallToll)
+	if now-c.reportedAt <= pressureLife {
+		toll += time.Duration(read.Yield * float64(c.highest))
 	}
-	toll := time.Duration(read.Yield * float64(c.highest))
 	if c.Primary {
 		return primaryTolls * toll
 	}
