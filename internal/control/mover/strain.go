@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/limp"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // calmerThan reports whether n should be preferred to other, which is at the same site.
@@ -60,8 +61,29 @@ func (g Group) yieldsVote(n, leader Node, rtt func(Node) time.Duration) bool {
 	return holdsUpCommits(n) && (!n.HasCopy || g.sparable(n, keepsVoting))
 }
 
+// Flight is what the planner knows of the cost of leaving the primary's site. With the zero Flight, the clients are
+// taken to be at that site.
+type Flight struct {
+	// MovePrice is in seconds of waiting, for each request a second that needs the primary.
+	MovePrice float64
+	// Detours has how much longer those would wait on average with the primary at another site.
+	Detours map[id.Site]time.Duration
+}
+
+// to returns the detour by way of n, and the price of the moves. Unless n's site is about as good, there is one back.
+func (f Flight) to(n Node) (detour time.Duration, price float64) {
+	const asGood = 3 * time.Millisecond
+	detour, known := f.Detours[n.Site]
+	switch {
+	case !known:
+		return n.RTT, 2 * limp.UsualMovePrice
+	case detour <= asGood:
+		return detour, f.MovePrice
+	}
+	return detour, 2 * f.MovePrice
+}
+
 // IsRefuge reports whether the primary ails, and would do so much better at n that a move pays.
-// The clients are taken to be near the primary.
 func (g Group) IsRefuge(n Node) bool {
 	self, _ := g.node(g.Primary)
 	if sound := !n.Health.Ails() && n.Down == 0 && !g.leaving(n); !sound || !self.Health.Ails() {
@@ -71,7 +93,8 @@ func (g Group) IsRefuge(n Node) bool {
 	const margin = 3
 	here, there := limp.PrimaryDelay(self.Health.Strain), limp.PrimaryDelay(n.Health.Risk())
 	needsNoProof := self.Health.Crippled() && here-there > margin*n.RTT
-	return needsNoProof || g.Toll.PaysForFlight(there+n.RTT)
+	detour, price := g.Flight.to(n)
+	return needsNoProof || g.Toll.PaysForFlight(there+detour, price)
 }
 
 // QuorumTrip returns the round trip for which the primary's commits wait.

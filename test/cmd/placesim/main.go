@@ -57,7 +57,7 @@ func main() {
 			log.Fatal(err)
 		}
 	}
-	if *dayCount > 0 && *faults {
+	if *dayCount > 0 && *faults && !*noisy {
 		playFaultyDays(world)
 		return
 	}

@@ -28,6 +28,9 @@ func playNoisyDays(world days.World) {
 			for i := range uint64(*dayCount) {
 				day := hosts(generate(world, *seed+i))
 				day.Linearizable, day.Blind = level == "linearizable", blind
+				if *faults {
+					day.Outages = placesim.Calm(day.Day).Outages
+				}
 				o, err := day.Play()
 				if err != nil {
 					log.Fatalf("%v: %v", day.Day, err)
