@@ -13,6 +13,9 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
+// heavyStrain is that from which a vote or a primary is quick to leave. See journal/bad-seconds.md.
+const heavyStrain = 0.4
+
 // calmerThan reports whether n should be preferred to other, which is at the same site.
 // It takes a wide gap to bring in a new member, and a narrow one to keep it, so that noise moves no vote to and fro.
 // A vote passes so quickly that it follows the present strain. Only a choice between non-members heeds the forecast.
@@ -40,11 +43,11 @@ func (g Group) outdone(n Node) bool {
 }
 
 // tooStrainedToVote asks for less once a neighbour has joined to take the vote, so that it does not go to and fro.
-// It goes by the peak, which two bad seconds raise. See journal/bad-seconds.md.
+// It goes by the peak, which two bad seconds raise.
 func (g Group) tooStrainedToVote(n Node) bool {
-	const lendsFrom, recoveredBelow = 0.4, 0.25
+	const recoveredBelow = 0.25
 	standsIn := func(o Node) bool { return o.Member && o.sharesSite(n) && o.Name != n.Name }
-	return n.Health.Peak >= lendsFrom || n.Health.Peak >= recoveredBelow && slices.ContainsFunc(g.Nodes, standsIn)
+	return n.Health.Peak >= heavyStrain || n.Health.Peak >= recoveredBelow && slices.ContainsFunc(g.Nodes, standsIn)
 }
 
 // yieldsVote reports whether n leaves its site's vote to a calmer node, because every commit of leader's waits for
@@ -93,6 +96,9 @@ func (g Group) IsRefuge(n Node) bool {
 	const margin = 3
 	here, there := limp.PrimaryDelay(self.Health.Strain), limp.PrimaryDelay(n.Health.Risk())
 	needsNoProof := self.Health.Crippled() && here-there > margin*n.RTT
+	if self.Health.Strain < heavyStrain { // A milder spell tends to fade as the primary leaves, so it must prove more.
+		g.Flight = Flight{}
+	}
 	detour, price := g.Flight.to(n)
 	return needsNoProof || g.Toll.PaysForFlight(there+detour, price)
 }
