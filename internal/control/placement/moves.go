@@ -28,6 +28,9 @@ const (
 	// A move lengthens the worst waits, which the mean does not show. So it must take
 	// minMeanSaving seconds off the mean, or minTripSaving off each request that needs the primary.
 	minMeanSaving, minTripSaving = 0.003, 0.02
+	// A region with under halfwayShare of the requests is best only for lying between busier ones, or because their
+	// hosts are noisy. That seldom lasts, so the wish must first have lasted for halfwayWait.
+	halfwayShare, halfwayWait = 0.25, 30 * time.Second
 	// A wish for a move must have saved this many standard deviations more than chance would.
 	significance = 3
 
@@ -92,7 +95,11 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	step.Reason = w.demand(present, to) + "; " + change(present.mean(s.primary, s.ready), present.mean(to, s.ready))
 	price := s.price(m.MoveCost, present.total.trips())
 	chance := significance * present.deviation(s.primary, to) * math.Sqrt(max(w.age(), minWait).Seconds())
-	step.Waiting = whyUnpaid(w.untilPaid(max(price-w.gain*shortestStay.Seconds(), chance), minWait<<m.patience(s.Now)))
+	leastAge := minWait << m.patience(s.Now)
+	if present.share(to) < halfwayShare {
+		leastAge = max(leastAge, halfwayWait)
+	}
+	step.Waiting = whyUnpaid(w.untilPaid(max(price-w.gain*shortestStay.Seconds(), chance), leastAge))
 	// A move is not made if demand is already passing that site by.
 	if next := soon.best(candidates, -1); soon.primary[to]-soon.primary[next] > least {
 		step.Waiting = fmt.Sprintf("demand is heading for %s", s.Network.sites[next])

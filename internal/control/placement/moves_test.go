@@ -235,3 +235,21 @@ func TestAForecastAloneMovesNothing(t *testing.T) {
 	w.node("b1").Health.Forecast = 0.3
 	w.expect(strongCrowd, "", "")
 }
+
+func TestThePrimaryGoesToASiteHalfwayOnlyIfThatStaysBest(t *testing.T) {
+	w := newWorld(t, "a1", "b1", "c1")
+	w.MaxCopies, w.Network = 3, placement.NewNetwork(
+		[]id.Site{"a1", "a2", "b1", "b2", "c1", "c2"}, func(a, b id.Site) time.Duration {
+			if a[0] == b[0] {
+				return 10 * time.Millisecond
+			} else if a[0] == 'c' || b[0] == 'c' {
+				return 100 * time.Millisecond
+			}
+			return 220 * time.Millisecond
+		})
+	twoEnds := map[id.Site]placement.Demand{"a1": {Writes: 450}, "b1": {Writes: 450}, "c1": {Writes: 100}}
+	if step, _ := w.run(twoEnds, 25*time.Second); step.Kind == placement.Move {
+		t.Fatal(step)
+	}
+	w.expect(twoEnds, placement.Move, "c1")
+}
