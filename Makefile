@@ -273,6 +273,11 @@ bench-archive: can-run
 bench-hop: can-run
 	$(BENCH) -bench 'Hop$$' -builds '$(BUILDS)' $(BENCHFLAGS)
 
+## bench-together: the CPU of the peak's mix for the programs in BUILDS, which share the machine's noise (1 minute)
+.PHONY: bench-together
+bench-together: can-run
+	$(BENCH) -bench 'Together$$' -state-mib 512 -peak-reads 600 -peak-writes 300 -builds '$(BUILDS)' $(BENCHFLAGS)
+
 ## bench-commit: what a write costs each of three nodes, and how fast large ones commit, for the programs in BUILDS (2 minutes)
 .PHONY: bench-commit
 bench-commit: can-run

@@ -14,6 +14,7 @@ The reviewers and testers that these pages mention were language models that had
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |
 | [Better anchors](quarter-anchors.md) | Why was a search by pages not adopted, and what was taken from it? |
+| [A node's CPU](a-nodes-cpu.md) | Where does all of a primary's and a follower's CPU go, and why does no change halve it? |
 | [Wake-ups](wake-ups.md) | What does a small cut cost each member, and a large write? |
 | [Cheaper deltas](cheaper-deltas.md) | Why do encoding, following and checkpoints cost what they do? |
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
