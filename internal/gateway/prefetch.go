@@ -209,9 +209,11 @@ func (f fileRequest) begin(g guess, req *exchange.Request) bool {
 	go func() {
 		defer close(p.done)
 		defer cancel()
-		if p.answer, _ = d.run(ctx); p.answer != nil && (p.answer.Stream != nil || p.answer.Version < p.Committed) {
-			p.answer.Close()
-			p.answer = nil
+		a, _ := d.run(ctx) // After a problem, the client's own request is sent.
+		if a != nil && a.Stream == nil && a.Version >= p.Committed {
+			p.answer = a
+		} else {
+			a.Close()
 		}
 	}()
 	return true

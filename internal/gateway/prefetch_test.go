@@ -43,7 +43,8 @@ func inFarWorld(t *testing.T, test func(*farWorld)) {
 func (w *farWorld) answer(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.reads[req.URI]++; req.Write {
+	w.reads[req.URI]++
+	if req.Write {
 		w.version++
 	}
 	a, err := primaryAt("a", w.version)(ctx, req)
@@ -111,7 +112,8 @@ func (s *surfer) send(method, path, dest string) {
 	defer s.lock.Unlock()
 	s.seen = max(s.seen, version)
 	for _, c := range response.Cookies() {
-		if s.cookies[c.Name] = c.Value; c.MaxAge < 0 {
+		s.cookies[c.Name] = c.Value
+		if c.MaxAge < 0 {
 			delete(s.cookies, c.Name)
 		}
 	}
@@ -161,7 +163,8 @@ func TestOnlyWhatTheAppCallsAFileIsFetchedUnasked(t *testing.T) {
 			w.newSurfer("mallory").load("/a.css", path)
 			w.rest()
 			w.newSurfer("bob").load("/a.css")
-			if w.rest(); w.readsOf(path) != 1 {
+			w.rest()
+			if w.readsOf(path) != 1 {
 				t.Errorf("the app got %s from a browser that never asked for it", path)
 			}
 		})
@@ -188,7 +191,8 @@ func TestWrongGuessesCostTheAppLittle(t *testing.T) {
 		if reads := len(strings.Fields(w.path())); reads < maxCredit || reads > maxCredit+50 {
 			t.Errorf("%d requests led to %d reads", len(surfers), reads)
 		}
-		if surfers[0].load(many[0]); w.path() != "a" || len(w.prefetcher.held) > 0 {
+		surfers[0].load(many[0])
+		if w.path() != "a" || len(w.prefetcher.held) > 0 {
 			t.Error("files that nobody wanted are still fetched")
 		}
 	})

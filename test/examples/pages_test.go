@@ -167,7 +167,8 @@ func (p page) measure(b *testing.B, how setting) {
 		var millis [3][]float64
 		for round := range learningLoads + *pageLoads {
 			path := p.first
-			if number++; round >= learningLoads {
+			number++
+			if round >= learningLoads {
 				path = fmt.Sprintf(p.next, number)
 			}
 			if how.staysFar {
