@@ -33,7 +33,8 @@ const (
 
 // fileFields are those of a browser's request that depend on the file. The rest depend on the browser and its page.
 var fileFields = []string{
-	"Accept", "If-Modified-Since", "If-None-Match", "Origin", "Priority", "Sec-Fetch-Dest", "Sec-Fetch-Mode",
+	"Accept", "If-Modified-Since", "If-None-Match", "Origin", "Priority",
+	"Sec-Fetch-Dest", "Sec-Fetch-Mode", "Sec-Purpose",
 }
 
 type requestDigest [sha256.Size]byte
@@ -76,7 +77,10 @@ func (v *clientRequest) asFileRequest(req *exchange.Request) (f fileRequest, ok 
 	if !jar.fromHome || jar.name == "" || req.Write || v.isStatic || !cache.IsPlainGet(v.r) {
 		return f, false
 	}
-	isPart := slices.Contains([]string{"script", "style", "image", "font"}, req.Header.Get("Sec-Fetch-Dest"))
+	// A page's hints of what it will need have an empty destination, as its scripts' own calls do.
+	dest := req.Header.Get("Sec-Fetch-Dest")
+	isHint := dest == "empty" && req.Header.Get("Sec-Purpose") == "prefetch"
+	isPart := isHint || slices.Contains([]string{"script", "style", "image", "font"}, dest)
 	if !isPart || v.svc.Spec.ReaderKind() != spec.ReadersNone || cache.MaySteer(req.Header) {
 		return f, false
 	}
@@ -93,7 +97,7 @@ func (v *clientRequest) asFileRequest(req *exchange.Request) (f fileRequest, ok 
 		jar string
 	}
 	validators := req.Header.Get("If-None-Match") + "\n" + req.Header.Get("If-Modified-Since")
-	key := file{v.svc.ID, v.cacheScope(), req.URI, req.Header.Get("Sec-Fetch-Dest"), validators}
+	key := file{v.svc.ID, v.cacheScope(), req.URI, dest, validators}
 	f = fileRequest{v, req, maphash.Comparable(burstSeed, browser{v.svc.ID, jar.name}), maphash.Comparable(burstSeed, key)}
 	return f, v.cfg.Peers.RTT(v.state.route.primaryNode()) >= farPrimary
 }
