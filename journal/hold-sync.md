@@ -44,7 +44,7 @@ and runs the app's own client.
 
 [The figures](../docs/performance.md#databases) miss the goal of 0.9 of a synchronous standby: pgbench reaches 0.8 with one client, and 0.34 to 0.50 with many.
 
-**The limit with many clients is about a half.** PostgreSQL lets one process at a time flush its log. With a standby that flush is local and quick, and
+**The limit with many clients is about a half,** with PostgreSQL's defaults. PostgreSQL lets one process at a time flush its log. With a standby that flush is local and quick, and
 the waits for the standby overlap. Here the flush itself takes the round trip. When it ends, the next begins at once, just before the transactions that
 were waiting for the freed rows can commit. So each of those waits for two flushes, and pgbench's 20 busy rows change at half the rate.
 Cuts are pipelined, but the database never has two syncs outstanding. Redis is the same, since it does nothing while it syncs.
@@ -60,5 +60,20 @@ Each of these was one run, on a machine whose runs differ by a quarter. The plai
 | Bytes pass without the queue that held bytes use | 41, 218, 351, in the noisiest run | No gain, even for one `SELECT`. Reverted: "primary: time each stage of a cut, and pass a synced port's bytes directly". |
 | [The write log](write-log.md) | 58, 358, 453 | It halves the seal. Redis under `hold: output` gains more: its seal falls from over 1 ms to 0.07, and it makes 75, 3,457 and 11,772 `SET`s. |
 
-To go beyond a half, a sync would have to return before its commit while other connections' bytes still pass. That needs to know which bytes
+**`commit_delay` does work, once it covers a whole transaction's statements.** The clients then move as one group, and the best is the round trip over the sum of that, the seal and the delay.
+These are transactions a second, with `commit_siblings = 1` and `-quorum-rtt`, from runs of 3 or 4 s that took turns with the standby's, on four cores of a machine with a load of 140 to 300.
+
+| Round trip | A statement took | Clients | The standby | No delay | With a delay |
+|---|---|---|---|---|---|
+| 100 ms | 1 to 2 ms | 16 | 91 to 95 | 49, 50 | **78, 79** at 12 ms; 74, 74 at 30 ms |
+| | | 64 | 155, 159 | 86 | **113** at 12 ms; 115 at 30 ms |
+| 40 ms | about 4 ms | 16 | 182 to 224 | 92, 108 | 94 to 118 at 2, 4 and 8 ms |
+| 10 ms | not timed | 16 | 367, 470 | 253 | 158 to 207 at 1 to 5 ms, with `commit_siblings = 2` |
+
+So it takes 0.53 of the standby to 0.84 where the delay is long enough and the quorum far, and loses where the delay is too short. No one value suits, so the example sets none. **The goal of 0.9 is still missed.**
+
+A program that poses as PostgreSQL's synchronous standby and calls `fsync` for each piece of log, beside `fsync = off`, lets the waits overlap. It was not made the recipe, because its promise is weaker:
+a client that cancels its wait, or sets `synchronous_commit = local`, would show everybody a commit that a failover can undo.
+
+Without such a delay, to go beyond a half, a sync would have to return before its commit while other connections' bytes still pass. That needs to know which bytes
 depend on it, which only the database does.
