@@ -33,7 +33,8 @@ In the planner's own model, with one visitor 150 ms away who opens a page every 
 | 3 s | never, **18** | 201, **6** | 39, **3** |
 | 8 s | never, **114** | 237, **53** | 77, **43** |
 
-"Never" is not within two hours. A service with an open stream still moves only for more than one client's waiting, since the planner does not know where a stream's client is.
+"Never" is not within two hours. An open stream used to rule such a move out, since its client might be beside the primary, and so an app with a WebSocket on each page never came.
+Gateways now report their streams. If all are in the far region that sends the requests, they count as 3 s more of restart.
 **The cost:** a move ends logins that the app keeps in memory, as MediaWiki's are, and now does so for more apps.
 
 ## A page's files

@@ -57,9 +57,9 @@ type streamed struct {
 	resp    *http.Response
 }
 
-func openStream(t *testing.T, fields string) *streamed {
+func openStream(t *testing.T, fields string, adjust ...func(*Config)) *streamed {
 	c := peertest.New(t, "self", "a")
-	s := &streamed{world: newWorld(t, over(c.Mesh("self"))), cluster: c, app: newAppEnd()}
+	s := &streamed{world: newWorld(t, append(adjust, over(c.Mesh("self")))...), cluster: c, app: newAppEnd()}
 	exchange.Register(c.Mesh("a"), s.spool, memberFunc(func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
 		if req.Upgrades() {
 			return &exchange.Answer{Status: http.StatusSwitchingProtocols, Stream: s.app}, nil
@@ -95,6 +95,15 @@ func (l socketListener) Accept() (net.Conn, error) {
 }
 
 const upgradeFields = "Connection: keep-alive, Upgrade\r\nUpgrade: WebSocket\r\n"
+
+func TestThePlannerIsToldOfAStreamAsItOpens(t *testing.T) {
+	t.Parallel()
+	seen := make(chan Observation, 1)
+	openStream(t, upgradeFields, func(cfg *Config) { cfg.Observe = func(o Observation) { seen <- o } })
+	if o := <-seen; o.OpenStreams != 1 {
+		t.Errorf("%d streams are said to be open", o.OpenStreams)
+	}
+}
 
 func TestAWebSocketClosesWith1012BetweenFrames(t *testing.T) {
 	t.Parallel()

@@ -47,6 +47,8 @@ type Count struct {
 	Demand
 	// Delay is the seconds that they waited in all, less the round trips of those that needed the primary.
 	Delay float64 `json:"delay,omitempty"`
+	// Streams is how many were open there as the last ended. A node of 0.4.0 says none, which only keeps a primary still.
+	Streams int `json:"streams,omitempty"`
 }
 
 // History is a service's demand by site, averaged over windows from seconds to an
@@ -65,6 +67,8 @@ type series struct {
 	site  id.Site
 	at    time.Time
 	rates [len(windows)]Demand
+	// streams is that of the last report.
+	streams int
 }
 
 // Add takes in the requests that one gateway counted over span, which ended now.
@@ -86,7 +90,7 @@ func (h *History) Add(now time.Time, site id.Site, span time.Duration, count Cou
 		weight := -math.Expm1(-span.Seconds()/tau) / span.Seconds()
 		s.rates[w] = s.rates[w].Times(math.Exp(-elapsed / tau)).Plus(count.Times(weight))
 	}
-	s.at = now
+	s.at, s.streams = now, count.Streams
 	h.delays.add(now, count)
 	if count.Total() > 0 {
 		h.requests, h.last = h.requests+count.Total(), now

@@ -62,6 +62,19 @@ func TestAReaderOfPagesEarnsAShortRestartSoonerThanALongOne(t *testing.T) {
 	}
 }
 
+func TestAVisitorsOwnStreamDoesNotKeepThePrimaryAway(t *testing.T) {
+	for streams, moves := range map[int]bool{1: true, 2: false} { // The second is somebody else's.
+		w := newWorld(t, "a1", "b1")
+		w.MaxCopies, w.Streams, w.streamsAt = 2, streams, map[id.Site]int{"b1": 1}
+		if step, _ := w.run(oneVisitor, 5*time.Second); step.Kind == placement.Move {
+			t.Errorf("a stream was closed for a glance: %+v", step)
+		}
+		if step, _ := w.run(oneVisitor, time.Hour); (step.Kind == placement.Move) != moves {
+			t.Errorf("with %d streams open, the step is %+v", streams, step)
+		}
+	}
+}
+
 func TestOneShortVisitIsNotFollowedByASlowAppsRestart(t *testing.T) {
 	w := newWorld(t, "a1", "b1")
 	w.MaxCopies, w.Start = 2, 30*time.Second

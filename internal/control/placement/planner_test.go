@@ -33,6 +33,8 @@ type world struct {
 	planner placement.Planner
 	// delay is what each request waits beyond its round trip.
 	delay time.Duration
+	// streamsAt is what each site's gateway says is open there.
+	streamsAt map[id.Site]int
 }
 
 // newWorld has its primary at the first of the copies.
@@ -59,7 +61,9 @@ func (w *world) run(demand map[id.Site]placement.Demand, limit time.Duration) (s
 	for end, due := w.Now.Add(limit), false; !due && w.Now.Before(end); step, due = outlook.Due() {
 		w.Now = w.Now.Add(time.Second)
 		for site, count := range demand {
-			w.History.Add(w.Now, site, time.Second, placement.Count{Demand: count, Delay: count.Total() * w.delay.Seconds()})
+			w.History.Add(w.Now, site, time.Second, placement.Count{
+				Demand: count, Delay: count.Total() * w.delay.Seconds(), Streams: w.streamsAt[site],
+			})
 		}
 		outlook = w.planner.Look(w.Situation)
 	}

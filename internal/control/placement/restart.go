@@ -18,6 +18,8 @@ const (
 	// A smaller gain earns such a restart once it has added up to enough, beyond the move's price. That grows as the
 	// square of the restart, and is mostHardship seconds from longRestart on.
 	mostHardship, longRestart = 300.0, 30 * time.Second
+	// To close those clients' own streams counts as streamRestart more.
+	streamRestart = 3 * time.Second
 )
 
 // Restart is what has been measured of the app that a move would restart.
@@ -64,8 +66,10 @@ func (s *survey) whyNotFor(gain float64) string {
 func (s *survey) whyTooFew(gain float64) string {
 	switch {
 	case gain > oneClient:
-	case s.Streams > 0:
+	case s.Streams > s.visitorsStreams:
 		return "too few clients would gain to close the open streams"
+	case s.Streams > 0 && !s.hardshipLasts:
+		return "too few clients would gain to close their own streams, unless they stay"
 	case s.Start+s.Stop >= slowRestart && !s.hardshipLasts:
 		return "too few clients would gain to restart an app that is slow to start or stop, unless they stay"
 	}
@@ -74,8 +78,26 @@ func (s *survey) whyTooFew(gain float64) string {
 
 // hardship is the waiting that earns a restart for a few clients. They hardly notice a short one.
 func (r Restart) hardship() float64 {
-	share := min((r.Start+r.Stop).Seconds()/longRestart.Seconds(), 1)
+	restart := r.Start + r.Stop
+	if r.Streams > 0 {
+		restart += streamRestart
+	}
+	share := min(restart.Seconds()/longRestart.Seconds(), 1)
 	return mostHardship * share * share
+}
+
+// countVisitorsStreams counts those that were lately open in a far region which sends nearly all requests.
+// Demand does not show what a stream carries, so any other may belong to somebody who would lose by a move.
+func (s *survey) countVisitorsStreams(present *model) (count int) {
+	const nearlyAll, lately = 0.9, time.Minute
+	for _, reported := range s.History.sites {
+		site, known := s.Network.index[reported.site]
+		isFar := known && s.Network.rtt[s.primary][site] > regionRTT
+		if isFar && reported.streams > 0 && s.Now.Sub(reported.at) < lately && present.share(site) >= nearlyAll {
+			count += reported.streams
+		}
+	}
+	return count
 }
 
 // noteHardship finds out whether the primary would move to the best site, if that had a copy.
@@ -92,6 +114,7 @@ func (p *Planner) noteHardship(s *survey, present *model) {
 	for _, w := range p.hardships {
 		s.hardshipLasts = s.hardshipLasts || w.saved >= enough
 	}
+	s.visitorsStreams = s.countVisitorsStreams(present)
 	// A busy service is free to move as soon as its demand does.
 	mostGain := present.total.trips() * slices.Max(s.Network.rtt[s.primary])
 	s.primaryStays = s.pin < 0 && s.whyTooFew(mostGain) != ""

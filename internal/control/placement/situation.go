@@ -90,6 +90,8 @@ type survey struct {
 	// hardshipLasts says that a few clients have waited for long enough to earn a slow app's restart.
 	// primaryStays says that there are too few to earn any move, wherever they are.
 	hardshipLasts, primaryStays bool
+	// visitorsStreams counts the open streams of the clients who would gain by a move.
+	visitorsStreams int
 }
 
 // newSurvey reports false if the primary's site is not in the network yet.

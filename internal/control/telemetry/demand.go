@@ -50,6 +50,8 @@ type Attempt struct {
 	Answered bool
 	// Took is how long it took, and Trip is the round trip to the primary within that.
 	Took, Trip time.Duration
+	// OpenStreams counts the service's at the gateway as it ended.
+	OpenStreams int
 }
 
 // kind returns a count of one.
@@ -94,6 +96,7 @@ func (t *Demand) Count(a Attempt) {
 		s = new(serviceDemand)
 		t.services[a.Service] = s
 	}
+	s.answered.Streams = a.OpenStreams
 	if a.Answered {
 		s.answered.Demand = s.answered.Plus(a.kind())
 		s.answered.Delay += min(max(a.Took-a.Trip, 0), maxDelay).Seconds()
