@@ -51,6 +51,7 @@ This is for a service whose primary has reason to stay away. The gateway's cache
 
 **What is proved:** the primary's app gave that response to a request with the same URL and fields, after all that the token covers had committed.
 **What is only observed:** that the browser will ask. So only responses that the app lets browsers keep are guessed, and wasted reads have a budget.
+The first version guessed from any one browser. It would have asked for one user's pictures with the next one's cookies, and a run of 403s can get an address barred.
 
 The gateway keeps, for each file, the one that followed it. It needs no notion of a page, so it works for pages that it has never seen.
 

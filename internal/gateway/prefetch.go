@@ -239,6 +239,7 @@ func (all *prefetcher) expire(digest requestDigest, p *prefetch, file uint64) {
 // learn notes the response that the browser gets.
 func (f fileRequest) learn(a *exchange.Answer) {
 	file := pageFile{uri: strings.Clone(f.req.URI), header: http.Header{}, bytes: a.Body.Len()}
+	file.isPrivate = cache.TermsOf(a.Header).Private
 	keep := func(name string) {
 		if value := f.req.Header.Get(name); value != "" {
 			file.header.Set(name, strings.Clone(value))

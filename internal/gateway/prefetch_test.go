@@ -128,12 +128,19 @@ func (s *surfer) load(paths ...string) int {
 	return int(time.Since(began) / ocean)
 }
 
+// teach has two browsers load the files.
+func (w *farWorld) teach(paths ...string) {
+	for _, user := range []string{"ada", "eve"} {
+		w.newSurfer(user).load(paths...)
+		w.rest()
+	}
+}
+
 var sheets = []string{"/a.css", "/b.css", "/c.css", "/d.css"}
 
 func TestAPagesFilesTakeOneTripAndRunOnceEach(t *testing.T) {
 	inFarWorld(t, func(w *farWorld) {
-		w.newSurfer("ada").load(sheets...)
-		w.rest()
+		w.teach(sheets...)
 		bob := w.newSurfer("bob")
 		bob.send("POST", "/note", "document")
 		if trips := bob.load(sheets...); trips != 1 {
@@ -141,7 +148,7 @@ func TestAPagesFilesTakeOneTripAndRunOnceEach(t *testing.T) {
 		}
 		w.rest()
 		for _, path := range sheets {
-			if w.readsOf(path) != 2 {
+			if w.readsOf(path) != 3 {
 				t.Errorf("the app got %s %d times", path, w.readsOf(path))
 			}
 		}
@@ -155,20 +162,36 @@ func TestOnlyWhatTheAppCallsAFileIsFetchedUnasked(t *testing.T) {
 		"/pixel":    {"Content-Type", "image/gif", "Last-Modified", date, "Cache-Control", "no-store"},
 		"/greeting": {"Content-Type", "image/gif", "Last-Modified", date, "Set-Cookie", "met=; Max-Age=0"},
 		"/logout":   {"Content-Type", "text/html", "Last-Modified", date},
+		"/avatar":   {"Content-Type", "image/png", "Cache-Control", "private, max-age=60"},
 		"/buy":      nil,
 		"/exact":    nil,
 	} {
 		inFarWorld(t, func(w *farWorld) {
 			w.header = map[string][]string{path: header}
-			w.newSurfer("mallory").load("/a.css", path)
-			w.rest()
+			w.teach("/a.css", path)
 			w.newSurfer("bob").load("/a.css")
 			w.rest()
-			if w.readsOf(path) != 1 {
+			if w.readsOf(path) != 2 {
 				t.Errorf("the app got %s from a browser that never asked for it", path)
 			}
 		})
 	}
+}
+
+func TestOneBrowsersFileIsFetchedForNoOther(t *testing.T) {
+	inFarWorld(t, func(w *farWorld) {
+		ada := w.newSurfer("ada")
+		ada.load("/a.css", "/ada.png")
+		w.rest()
+		if trips := ada.load("/a.css", "/ada.png"); trips != 1 {
+			t.Errorf("her own took %d trips", trips)
+		}
+		w.newSurfer("bob").load("/a.css")
+		w.rest()
+		if w.readsOf("/ada.png") != 2 {
+			t.Error("it was asked for with another's cookies")
+		}
+	})
 }
 
 func TestWrongGuessesCostTheAppLittle(t *testing.T) {
@@ -181,8 +204,7 @@ func TestWrongGuessesCostTheAppLittle(t *testing.T) {
 		for i := range 20 {
 			surfers = append(surfers, w.newSurfer(fmt.Sprint("user", i)))
 		}
-		surfers[0].load(many...)
-		w.rest()
+		w.teach(many...)
 		w.path()
 		for _, s := range surfers {
 			s.load(many[0])

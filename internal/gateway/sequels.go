@@ -31,6 +31,14 @@ type pageFile struct {
 	// next is the file that a browser last got after it. isUnwanted is set if it was last fetched in vain.
 	next       uint64
 	isUnwanted bool
+	// browser got it last. isCommon says that another has too, and that the app does not call it private.
+	// To ask for one user's picture with another's cookies would look like prying, and could get that one barred.
+	browser             uint64
+	isPrivate, isCommon bool
+}
+
+func (f pageFile) isLikelyFor(browser uint64) bool {
+	return f.uri != "" && !f.isUnwanted && (f.isCommon || f.browser == browser)
 }
 
 func (f pageFile) cost() float64 { return float64(1 + f.bytes/bytesPerCredit) }
@@ -86,7 +94,7 @@ func (s *sequels) guess(now time.Duration, browser, file uint64, seen id.Version
 			break
 		}
 		f := s.files.get(key)
-		if f.uri != "" && !f.isUnwanted && !slices.Contains(v.asked, key) && !slices.Contains(v.fetched, key) {
+		if f.isLikelyFor(browser) && !slices.Contains(v.asked, key) && !slices.Contains(v.fetched, key) {
 			guesses, v.fetched = append(guesses, guess{key, f}), append(v.fetched, key)
 		}
 		walked, key = append(walked, key), f.next
@@ -101,7 +109,9 @@ func (s *sequels) learn(now time.Duration, browser, key uint64, f pageFile) {
 		before.next = key
 		s.files.set(v.last, before)
 	}
-	f.next, v.last = s.files.get(key).next, key
+	old := s.files.get(key)
+	isShared := old.uri != "" && !old.isUnwanted && (old.isCommon || old.browser != browser)
+	f.next, f.browser, f.isCommon, v.last = old.next, browser, isShared && !f.isPrivate, key
 	s.files.set(key, f)
 }
 
