@@ -26,13 +26,14 @@ type lockState struct {
 	// report is as of the last pass's start. While an empty pass starts, the app's
 	// files stand still, so a store in mid-change holds its lock throughout.
 	// Later it may have finished and unlocked, with its writes still in the cache.
-	report   locks.Report
-	reported []locks.Lock    // held, by the last report
-	unsure   bool            // a write lock has been taken since the last listing began
-	owners   locks.Owners    // see [Mount.LockOwners]
-	watch    *locks.Watch    // on a primary's mount
-	proxies  []locks.Lock    // on a reader's
-	locker   *flusher.Locker // which holds them
+	report    locks.Report
+	reported  []locks.Lock // held, by the last report
+	relisting relisting
+	unsure    bool            // a write lock has been taken since the last listing began
+	owners    locks.Owners    // see [Mount.LockOwners]
+	watch     *locks.Watch    // on a primary's mount
+	proxies   []locks.Lock    // on a reader's
+	locker    *flusher.Locker // which holds them
 }
 
 func (m *Mount) watchLocks() {
@@ -58,6 +59,7 @@ func (m *Mount) noteTakenLocks() {
 func (s *lockState) note(taken locks.History, by locks.Owners) (some bool) {
 	s.report.Taken.Merge(taken)
 	s.owners.Merge(by)
+	s.relisting.taken.Merge(taken)
 	return !taken.Empty()
 }
 

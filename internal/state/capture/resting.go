@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,20 +41,23 @@ type rest struct {
 }
 
 // watchFiles begins the watch, which a mount does at most once. Without one, passes visit every file.
-func (m *Mount) watchFiles() {
+func (m *Mount) watchFiles() { m.keepWatch(dirtied.Written, &m.fs.nodes.watch) }
+
+// keepWatch returns when the mount closes.
+func (m *Mount) keepWatch(event dirtied.Event, in *atomic.Pointer[dirtied.Watch]) {
 	var root unix.Statx_t
 	var watch *dirtied.Watch
 	err := unix.Statx(unix.AT_FDCWD, m.dir, unix.AT_STATX_DONT_SYNC, 0, &root) // asks the server nothing
 	if m.fs.err() != nil {
 		return // The directory may be another mount's by now.
 	} else if err == nil {
-		watch, err = dirtied.NewWatch(root.Dev_major, root.Dev_minor)
+		watch, err = dirtied.NewWatch(event, root.Dev_major, root.Dev_minor)
 	}
 	if err != nil {
-		m.fs.opts.Logger.Warn("writes cannot be traced, so each cut visits every file that is open for writing", "error", err)
+		m.fs.opts.Logger.Warn("idle files cannot be told from others, so each cut visits them all", "error", err)
 		return
 	}
-	m.fs.nodes.watch.Store(watch)
+	in.Store(watch)
 	<-m.closing
 	watch.Close()
 }

@@ -1,6 +1,7 @@
-// Package dirtied tells which of many files have been written to, at a cost that does not depend on their number.
+// Package dirtied tells which of many files have been written to or locked, at a cost that does not depend on
+// their number.
 //
-// One program serves the whole process. It runs on a raw tracepoint while any [Watch] is open, and raises a flag in
+// One program for each [Event] serves the whole process. It runs while any [Watch] is open, and raises a flag in
 // shared memory. So nothing can overflow. Files may share a flag, and one is then reported for the other's sake.
 //
 // The package starts no goroutines.
@@ -25,6 +26,7 @@ import (
 )
 
 type tracer struct {
+	event   Event
 	program *ebpf.Program
 	board   *board // in the kernel's memory
 
@@ -43,13 +45,18 @@ type watched struct {
 	inode uint64
 }
 
-var machineTracer = sync.OnceValues(func() (*tracer, error) {
-	t, err := newTracer()
-	if err != nil {
-		return nil, err
-	}
-	return t, t.try()
-})
+var machineTracers = map[Event]func() (*tracer, error){Written: tracerOnce(Written), Locked: tracerOnce(Locked)}
+
+func tracerOnce(event Event) func() (*tracer, error) {
+	return sync.OnceValues(func() (*tracer, error) {
+		t, err := newTracer()
+		if err != nil {
+			return nil, err
+		}
+		t.event = event
+		return t, t.try()
+	})
+}
 
 func newTracer() (*tracer, error) {
 	const boardBytes = unsafe.Sizeof(board{})
@@ -75,7 +82,7 @@ func newTracer() (*tracer, error) {
 	return &tracer{program: loaded, board: (*board)(unsafe.Pointer(&memory[0])), byFlag: map[uint32][]watched{}}, nil
 }
 
-// try changes the times of a pipe, and looks for its report.
+// try changes the times of a pipe and locks it, and looks for its report.
 func (t *tracer) try() error {
 	var pipe [2]int
 	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
@@ -96,6 +103,9 @@ func (t *tracer) try() error {
 	if err := unix.Futimes(fd, nil); err != nil {
 		return os.NewSyscallError("futimes", err)
 	}
+	if err := unix.FcntlFlock(uintptr(fd), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
 	if len(w.Take()) == 0 {
 		return errors.New("the kernel did not report a file that was changed")
 	}
@@ -110,8 +120,8 @@ type Watch struct {
 }
 
 // NewWatch needs a kernel with BPF and BTF, and the right to use them. The first call takes a fraction of a second.
-func NewWatch(major, minor uint32) (*Watch, error) {
-	t, err := machineTracer()
+func NewWatch(event Event, major, minor uint32) (*Watch, error) {
+	t, err := machineTracers[event]()
 	if err != nil {
 		return nil, err
 	}
@@ -125,9 +135,9 @@ func (t *tracer) watch(major, minor uint32) (*Watch, error) {
 	t.attaching.Lock()
 	defer t.attaching.Unlock()
 	if t.watches == 0 {
-		attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: t.program})
+		attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: string(t.event), Program: t.program})
 		if err != nil {
-			return nil, fmt.Errorf("attach a program to %s: %w", tracepoint, err)
+			return nil, fmt.Errorf("attach a program to %s: %w", t.event, err)
 		}
 		t.attached = attached
 	}
@@ -150,7 +160,7 @@ func (w *Watch) Remove(inode uint64) {
 	w.tracer.remove(flagOf(w.device, inode), func(f watched) bool { return f == watched{w, inode} })
 }
 
-// Take returns at least the files that the kernel has marked dirty between their Add and this call.
+// Take returns at least the files that have had the event between their Add and this call.
 func (w *Watch) Take() (inodes []uint64) {
 	t := w.tracer
 	t.mu.Lock()

@@ -27,7 +27,7 @@ func TestEveryChangedFileIsReportedOnceToEachOfItsWatches(t *testing.T) {
 	// due has each watch's files, and whether they have changed.
 	watches, due := make([]*Watch, 2), []map[uint64]bool{{}, {}}
 	for i := range watches {
-		watches[i] = testkit.Must(NewWatch(unix.Major(stat.Dev), unix.Minor(stat.Dev)))
+		watches[i] = testkit.Must(NewWatch(Written, unix.Major(stat.Dev), unix.Minor(stat.Dev)))
 		defer watches[i].Close()
 	}
 	for range 5000 {

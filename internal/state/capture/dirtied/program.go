@@ -10,8 +10,15 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/bpf"
 )
 
-// tracepoint is passed the inode whenever a file's times change, and whenever a clean page of it becomes dirty.
-const tracepoint = "writeback_mark_inode_dirty"
+// An Event is a tracepoint whose first argument is an inode.
+type Event string
+
+const (
+	// Written is passed whenever a file's times change, and whenever a clean page of it becomes dirty.
+	Written Event = "writeback_mark_inode_dirty"
+	// Locked is passed after any change to a file's fcntl locks, before the call returns.
+	Locked Event = "posix_lock_inode"
+)
 
 const (
 	wordShift, wordBits = 6, 64

@@ -6,6 +6,8 @@ import (
 	"maps"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
 const notOpen = -1
@@ -17,9 +19,14 @@ type fileSet map[uint64]*file
 type file struct {
 	fd                int
 	tracked, writable bool
-	locked            bool
-	copy              []byte      // a buffer for [mount.copies]
-	isAtRest          func() bool // for [Locker.Flush]
+	// locked says that a Locker has locks on it, which are held, and fenced that it may have others too.
+	locked, fenced bool
+	held           []locks.Lock
+	// others are the locks that the flusher has last found, if isListed.
+	others   []locks.Lock
+	isListed bool
+	copy     []byte      // a buffer for [mount.copies]
+	isAtRest func() bool // for [Locker.Flush]
 }
 
 func (s fileSet) get(node uint64) *file {

@@ -65,6 +65,9 @@ type Link struct {
 	mode   Mode
 	// alone is set if the link has a flusher to itself, which ends when the link is closed.
 	alone bool
+	// These are from [Link.KeepLocks].
+	keepsLocks bool
+	relisted   []File
 }
 
 // Attach makes the flusher open the mount at dir, which must be being served.
@@ -120,6 +123,7 @@ func (l *Link) Pass(copied ...File) ([]locks.Lock, []Copy, error) {
 }
 
 func (l *Link) pass(r request) ([]locks.Lock, []Copy, error) {
+	r.keepsLocks, r.relisted, l.keepsLocks, l.relisted = l.keepsLocks, l.relisted, false, nil
 	if err := l.send(r); err != nil {
 		return nil, nil, err
 	}

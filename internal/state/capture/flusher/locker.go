@@ -3,6 +3,7 @@ package flusher
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -25,16 +26,19 @@ func NewLocker(link *Link) *Locker { return &Locker{link: link, files: fileSet{}
 // Track replaces the set of files that Fence and Flush cover.
 func (l *Locker) Track(files []File) { l.files.track(files) }
 
-// Fence lists the locks that others hold, and write-locks all the rest of each file
+// Fence lists the locks that others hold on the tracked files, and write-locks all the rest of each
 // until Hold. It fails with EAGAIN if somebody takes a lock in between.
 func (l *Locker) Fence() (all []locks.Lock, err error) {
 	if err := l.files.openAll(l.link.borrow); err != nil {
 		return nil, err
 	}
 	for node, f := range l.files.opened {
+		if !f.tracked {
+			continue
+		}
 		held, err := othersLocks(f.fd, node)
 		if err == nil {
-			f.locked = true
+			f.locked, f.fenced = true, true
 			err = setLocks(f.fd, unix.F_WRLCK, gaps(held))
 		}
 		if err != nil {
@@ -61,12 +65,17 @@ func (l *Locker) Hold(wanted []locks.Lock) error {
 	}
 	// Closing would not do: a child that is being forked shares the descriptor, and so its locks.
 	for node, f := range l.files.opened {
+		if !f.fenced && slices.Equal(f.held, byNode[node]) {
+			continue
+		}
+		f.fenced = true // until both calls have succeeded
 		if err := setLocks(f.fd, unix.F_RDLCK, byNode[node]); err != nil {
 			return err
 		}
 		if err := setLocks(f.fd, unix.F_UNLCK, gaps(byNode[node])); err != nil {
 			return err
 		}
+		f.fenced, f.held = false, byNode[node]
 	}
 	l.files.closeUnused()
 	return nil

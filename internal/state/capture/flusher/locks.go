@@ -13,12 +13,35 @@ import (
 // maxFileLocks bounds a listing. A file with more, or with a write lease, is said to be write-locked all over.
 const maxFileLocks = 256
 
+// KeepLocks has the next pass list only the locks of some files, and of any that had a write lock or are new to it.
+// For the others it repeats what it found before.
+func (l *Link) KeepLocks(butThoseOf []uint64) {
+	l.keepsLocks, l.relisted = true, nil
+	for _, node := range butThoseOf {
+		l.relisted = append(l.relisted, File{Node: node})
+	}
+}
+
 // listLocks gives up once it has found more than a report can hold.
-func (m *mount) listLocks(mode Mode, openRest opener) (all []locks.Lock, err error) {
-	wanted := func(*file) bool { return mode != IgnoreLocks && len(all) <= locks.MaxHeld }
+func (m *mount) listLocks(r request, openRest opener) (all []locks.Lock, err error) {
+	if r.mode == IgnoreLocks {
+		return nil, nil
+	}
+	for _, relisted := range r.relisted {
+		if f := m.files[relisted.Node]; f != nil {
+			f.isListed = false
+		}
+	}
+	wanted := func(f *file) bool {
+		f.isListed = f.isListed && r.keepsLocks && !(locks.Report{Held: f.others}).WriteHeld()
+		if f.isListed {
+			all = append(all, f.others...)
+		}
+		return !f.isListed && len(all) <= locks.MaxHeld
+	}
 	err = m.files.visit(openRest, wanted, func(node uint64, fd int) error {
 		held, err := othersLocks(fd, node)
-		all = append(all, held...)
+		all, m.files[node].others, m.files[node].isListed = append(all, held...), held, err == nil
 		return err
 	})
 	return locks.Bound(all), err

@@ -67,7 +67,7 @@ func (m *mount) pass(r request) (answer reply, err error) {
 	} else if err != nil {
 		return answer, err
 	}
-	answer.locks, err = m.listLocks(r.mode, openRest)
+	answer.locks, err = m.listLocks(r, openRest)
 	if err != nil {
 		return answer, err
 	}

@@ -48,6 +48,9 @@ type request struct {
 	time  int64
 	// copied are the files that a pass is to copy.
 	copied []File
+	// These are from [Link.KeepLocks].
+	keepsLocks bool
+	relisted   []File
 }
 
 type reply struct {
@@ -116,6 +119,8 @@ func (c conn) writeRequest(r request) error {
 	writeFiles(&w, r.files)
 	writeFiles(&w, r.copied)
 	writeSpans(&w, r.spans)
+	w.Bool(r.keepsLocks)
+	writeFiles(&w, r.relisted)
 	return c.write(w)
 }
 
@@ -125,7 +130,7 @@ func (c conn) readRequest() (request, error) {
 		return request{}, err
 	}
 	r := request{op: op(in.Byte()), mode: Mode(in.Byte()), time: in.Int(), files: readFiles(in), copied: readFiles(in)}
-	r.spans = readSpans(in)
+	r.spans, r.keepsLocks, r.relisted = readSpans(in), in.Bool(), readFiles(in)
 	return r, in.Finish()
 }
 

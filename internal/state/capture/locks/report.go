@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/driftwell/driftwell/internal/wire"
 )
@@ -52,7 +53,10 @@ func (l Lock) flags() (flags byte) {
 // Merge sorts locks and joins those of one kind that overlap or touch.
 func Merge(locks []Lock) []Lock {
 	slices.SortFunc(locks, func(a, b Lock) int {
-		return cmp.Or(cmp.Compare(a.Inode, b.Inode), cmp.Compare(a.flags(), b.flags()), cmp.Compare(a.Start, b.Start))
+		if a.Inode != b.Inode {
+			return cmp.Compare(a.Inode, b.Inode)
+		}
+		return cmp.Or(cmp.Compare(a.flags(), b.flags()), cmp.Compare(a.Start, b.Start))
 	})
 	out := locks[:0]
 	for _, l := range locks {
@@ -112,6 +116,14 @@ func (h *History) Merge(other History) {
 // Empty reports whether no write lock was taken.
 func (h History) Empty() bool { return !h.all && len(h.ranges) == 0 }
 
+// Files returns the inodes of the ranges, unless the History is [Everything].
+func (h History) Files() (inodes []uint64, known bool) {
+	for _, l := range h.ranges {
+		inodes = append(inodes, l.Inode)
+	}
+	return inodes, !h.all
+}
+
 // Overlaps reports whether any part of l was write-locked.
 func (h History) Overlaps(l Lock) bool { return h.all || slices.ContainsFunc(h.ranges, l.overlaps) }
 
@@ -138,9 +150,19 @@ func (r Report) WriteHeld() bool {
 
 // Covers reports whether the app held all of l's range, in l's mode.
 func (r Report) Covers(l Lock) bool {
-	return slices.ContainsFunc(r.Held, func(h Lock) bool {
-		return h.Inode == l.Inode && h.flags() == l.flags() && h.Start <= l.Start && l.End <= h.End
+	return slices.ContainsFunc(onFile(r.Held, l.Inode), func(h Lock) bool {
+		return h.flags() == l.flags() && h.Start <= l.Start && l.End <= h.End
 	})
+}
+
+// onFile returns those of some sorted locks that are on one file.
+func onFile(sorted []Lock, inode uint64) []Lock {
+	from := sort.Search(len(sorted), func(i int) bool { return sorted[i].Inode >= inode })
+	to := from
+	for to < len(sorted) && sorted[to].Inode == inode {
+		to++
+	}
+	return sorted[from:to]
 }
 
 // Unanswered returns [Report.Unanswered] of an encoded report.
@@ -225,12 +247,12 @@ func ReadList(in *wire.Reader) (locks []Lock) {
 	return locks
 }
 
-// Common returns what two lists of read locks both hold, sorted and merged.
+// Common returns what two sorted lists of read locks both hold, sorted and merged.
 func Common(a, b []Lock) (both []Lock) {
 	for _, x := range a {
-		for _, y := range b {
+		for _, y := range onFile(b, x.Inode) {
 			y.Start, y.End = max(x.Start, y.Start), min(x.End, y.End)
-			if x.Inode == y.Inode && x.Flock == y.Flock && !y.Write && y.Start <= y.End {
+			if x.Flock == y.Flock && !y.Write && y.Start <= y.End {
 				both = append(both, y)
 			}
 		}
