@@ -43,7 +43,9 @@ type timedPrimary struct {
 	committedAt, appIdle           time.Duration
 
 	cuts, usualCuts, listed int
-	waits, lags             []time.Duration
+	// doubts has what a failover would have left in doubt, as each write arrived.
+	doubts      []int
+	waits, lags []time.Duration
 	// unshown has the times at which responses have left ahead of a usual cut.
 	unshown []time.Duration
 }
@@ -67,6 +69,7 @@ func (p *timedPrimary) arrive() {
 	if p.clients == 0 {
 		p.at(p.now+time.Duration(p.random.ExpFloat64()/p.writesPerSecond*float64(time.Second)), p.arrive)
 	}
+	p.doubts = append(p.doubts, p.listed)
 	a, arrived := &Attempt{Key: ledger.Key{Text: fmt.Sprint(p.random.Uint64())}}, p.now
 	a.Tell = func(step Step) {
 		switch step {
@@ -108,7 +111,8 @@ func (p *timedPrimary) seal(task Task) {
 		openAt = sealedAt + p.about(p.health)
 	}
 	openAt, p.isSealing = max(openAt, sealedAt), true
-	p.version, p.cuts, p.listed = p.version+1, p.cuts+1, p.listed+len(task.Records)-task.Finished
+	p.version, p.cuts = p.version+1, p.cuts+1
+	listed := len(p.writing)
 	version, encoding := p.version, p.about(p.encodeCut+time.Duration(min(p.unsealed, 6))*p.encodeWrite)
 	p.unsealed, p.proposedAt = 0, max(p.proposedAt, openAt, sealedAt+encoding)+1
 	p.committedAt = max(p.committedAt+1, p.proposedAt+modelRoundTrip+p.about(p.commit))
@@ -116,6 +120,7 @@ func (p *timedPrimary) seal(task Task) {
 	p.at(p.proposedAt, func() { p.Shipped(p.now) })
 	p.at(p.committedAt, func() {
 		p.Committed(p.now, 0, version)
+		p.listed = listed
 		for i := 0; !task.Prompt && i < len(p.unshown); i++ {
 			p.lags = append(p.lags, p.now-p.unshown[i])
 		}
@@ -153,6 +158,7 @@ func (m machine) play() *timedPrimary {
 	}
 	slices.Sort(p.waits)
 	slices.Sort(p.lags)
+	slices.Sort(p.doubts)
 	return p
 }
 
@@ -161,9 +167,10 @@ func (p *timedPrimary) String() string {
 	at := func(all []time.Duration, percent int, less time.Duration) float64 {
 		return float64(all[len(all)*percent/100]-less) / float64(time.Millisecond)
 	}
-	return fmt.Sprintf("excess %.2f / %.1f / %.1f ms, readers' lag %.1f / %.1f, %d cuts/s of which %d usual, %.2f listed",
+	return fmt.Sprintf("excess %.2f / %.1f / %.1f ms, readers' lag %.1f / %.1f, %d cuts/s (%d usual), doubts %d / %d",
 		at(p.waits, 50, modelRoundTrip), at(p.waits, 90, modelRoundTrip), at(p.waits, 99, modelRoundTrip),
-		at(p.lags, 75, 0), at(p.lags, 99, 0), p.cuts/seconds, p.usualCuts/seconds, float64(p.listed)/float64(p.cuts))
+		at(p.lags, 75, 0), at(p.lags, 99, 0), p.cuts/seconds, p.usualCuts/seconds,
+		p.doubts[len(p.doubts)/2], p.doubts[len(p.doubts)*99/100])
 }
 
 // quietMachine has the times of journal/short-gates.md.
