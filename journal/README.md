@@ -20,6 +20,7 @@ The reviewers and testers that these pages mention were language models that had
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [The write log](write-log.md) | Can a cut take the bytes of write calls from the kernel, and not stop the app? |
 | [Prompt responses](prompt-responses.md) | How soon may a response leave, if live readers must not fall behind it? And what limits the rate of writes? |
+| [Short gates](short-gates.md) | What do the app and its readers wait for, and what would a cut that took no time gain? |
 | [Pacing](pacing.md) | How is an app that makes a large file kept from holding up all reads? |
 | [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |
 | [Joining two connections](joining-connections.md) | When is the end of a connection clean, and how long may last words take? |

@@ -52,9 +52,20 @@ stayed in each pass. Now the 32 that were written last stay, and the others go.
 **What it costs elsewhere.** Two system calls for each pass of a mount that watches, and a short program for each page that
 is dirtied anywhere on its machine. A file that wakes is opened again by the flusher, which is one round trip.
 
-**Not done.** With live readers, a pass still asks for the locks of every open file, and the report lists them all. The
-tracer of locks would have to report read locks and unlocks too, and reports would have to be differences.
 Without BPF, every file is visited as before.
+
+### With live readers
+
+A write among 2,000 open databases took 152 ms in place of 11, in one run on crowded cores. Each holds two read locks for life.
+
+| Of all three nodes' CPU | Cause | Now |
+|---|---|---|
+| 40% | Each move of the reader fenced every file that the primary had locked, and set all those locks again | It fences what the reader has open, and sets the locks that differ |
+| 16% | Each pass listed the locks of every file | The same flags, on the tracepoint `posix_lock_inode`, say which to list (`relisting.go`) |
+| 8% | Two lists of locks were compared in quadratic time | A binary search |
+
+**It now takes 50 ms, against 13 with no files open,** in one more run. A report still lists all 4,000 locks, and is sorted, sent and parsed at each cut. It would have to be a difference, which changes
+what nodes send and store. A reader that has all of the files open still fences them all.
 
 ## Files with no name
 

@@ -2,6 +2,7 @@
 
 **State: on wherever there is a write log.** It takes 1.1 to 1.5 ms from a write's median and about 2 from its p99, and adds up to 0.6 to the p99 of reads.
 The median is 5.3 to 6.1 ms, which misses the target of 4. The highest write rate has hardly moved.
+[Short gates](short-gates.md) has what followed.
 
 **Problem.** At 1,200 writes a second, a write waited 8 to 10 ms beyond the network at the median, against 0.8 for the bare app. About a third of that was
 the wait for a quiet cut: for the gate's turn, for the other writes to finish, for the flusher and for `health`. A prompt cut needs none of these.

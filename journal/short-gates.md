@@ -1,0 +1,103 @@
+# Short gates: what the app and its readers wait for
+
+**State: on wherever there is a write log.** RESULTS
+
+**Problem.** The app made 3,070 writes a second on Driftwell and 5,100 bare with its syncs off, and nobody had taken the difference apart.
+A write's excess was 5.9 ms, against a target of 4. The guess was that the gate caused both.
+
+Unless it says otherwise, a figure here is from three nodes and their clients on four cores of a machine whose load was 40 to 150 on 32, with 256 MiB.
+Times there are two or three times those of a quiet machine, and only shares, counts and large differences mean anything.
+
+## What the holder of the app's write lock waits for
+
+`perf record -e sched:sched_switch -e sched:sched_waking -g` followed the app's threads in a flood, and temporary timers followed the node.
+
+| | Share | What was done |
+|---|---|---|
+| The write log's program, twice in each call | 10% of the app's CPU, and half of `pwrite`. Half of that was in `bpf_probe_read_kernel` | It loads fields directly |
+| The truncation that ends each checkpoint | 4% of the time, 3.3 ms each | It is answered at once |
+| The question for `security.capability` that follows it | 1% | Nothing. The kernel forgets the answer with each change of attributes |
+| An empty app, from its last response until the gate has opened | 2 to 4% | A shorter seal |
+| Locks, `getattr`, `fsync`, misses of the cache, the limit on dirty pages, faults on the index | No sleep, or under 0.02% | |
+
+**Direct loads.** From Linux 6.17, which the log needs anyway, `bpf_rdonly_cast` lets a program load from any address, and the verifier makes it no call at all.
+That replaced some twenty calls of a helper for each write, and the excerpts that had kept their number down. The log's reader also stored its position, and loaded the program's, at each record.
+Both are lines of memory that the app's next write needs. It now does so once in 128 KiB.
+
+**The truncation waited for the node to read the whole checkpoint out of the log,** since the view had to take the two in order. But it truncates the file to the size that it has.
+The kernel holds the file's lock during the request, so the node can read that size from the inode, and answer. Only the times change, and every cut compares those with the kernel's anyway (`capture/touches.go`).
+In the server its median fell from 0.7–1.0 ms to 0.06.
+
+## What is inside the shut gate
+
+| A usual cut, medians in µs | Before | Now |
+|---|---|---|
+| Listing locks, and copying the mapped index | 313 | 111 to 117 |
+| All of the mount's part | 552 | 242 to 294 |
+| Whether the app and the owners of its locks live | 88 | the same |
+| `health` | 800 | the same |
+
+**The flusher is out of it** (`capture/glance.go`). The node reads the list of locks and the index's pages from the kernel's memory, through a program that copies one page to a shared window.
+
+| How to list locks and copy a file with no trip | Verdict |
+|---|---|
+| The node holds descriptors, as it does for a reader's locks | No. On a mount with the writeback cache, `close` waits for the server, also in a child between its fork and its `exec`. |
+| `FUSE_NOTIFY_RETRIEVE` | No. It is a trip too, and may give a page that was never filled. |
+| Keep a table of locks from the tracer's records | Not built. It needs a record for each read lock and unlock, ten for one query, and could not recover from a lost one. |
+| Walk the kernel's list twice | No. A node that is freed and used again can fool both walks. |
+| **Walk it once, between two looks at a count of changes** | Built. A program counts on the tracepoint that the kernel passes while it still holds the list's lock. |
+
+**`health` stays inside.** It vouches for a cut only if no file changes before it answers, so [with the gate open half of the cuts were hidden](prompt-responses.md#the-designs-side-by-side).
+To ask it before or beside the seal was worked through. A read of SQLite takes a write lock for a moment, which hides a cut that lists it and spoils one that only hears of it.
+And encoding already runs beside `health`, and takes as long.
+
+## The roofline of the gate
+
+Waits could not be compared on the crowded machine. So `BenchmarkRulesForCuts` in `replica/primary/commit` runs the real pipeline on a virtual clock, with the times of a quiet machine, and an app
+that runs one write at a time and takes a checkpoint after 130. It leaves out the client and the gateway, about 1 ms. Its first row is within a tenth of the quiet machine's count of cuts.
+
+| At 1,200 writes a second, with live readers | Excess: p50, p90, p99 | Readers' lag, p99 | Cuts/s |
+|---|---|---|---|
+| A usual seal of 0.6 ms and a checkpoint of 6.4, as before | 4.47, 9.2, 14.7 | 4.2 | 664 |
+| 0.4 and 4.4, which was the estimate for the changes above | 4.14, 7.3, 11.3 | 4.0 | 689 |
+| **That, and a response waits 0.5 ms for running writes (kept)** | **4.14, 7.3, 11.3** | **3.7** | **588** |
+| It waits 1 ms | 4.36, 7.3, 11.2 | 3.4 | 494 |
+| It waits 1.5 ms | 4.56, 7.4, 11.2 | 3.0 | 455 |
+| It does not wait, and cuts may be 0.5 ms apart | 3.81, 7.2, 11.4 | 4.0 | 815 |
+| The second row with `health` for nothing | 3.88, 6.6, 10.5 | 3.7 | 736 |
+| **And with seals for nothing: the limit of sealing after the fact** | **3.49, 5.9, 9.8** | 3.4 | 671 |
+
+So a design in which neither the seal nor `health` took any time would gain 0.65 ms at the median, of which `health` is 0.26. Sealing at a past position of the log cannot have that much:
+a live reader needs the mapped index as it was then, and `health`'s word, and both exist only while the app stands still. It was not built.
+More cuts buy 0.3 ms for 39% more of them, which the limit on bytes does not allow at `linearizable`.
+
+The kept rule also lets a usual cut follow 0.5 ms after the last, where it was 1.5, if no write is running. A prompt cut had often been followed at once by a quiet one.
+
+## Bursts and doubts
+
+A cut during a burst listed every write that queued in the app. In a flood admission lets in 30 to 190, so a failover would have left 50 to 90 in doubt on the mean. Bursts now have the limit of four that responses had.
+
+| In the model: writes in doubt, p50 and p99 | All bursts are cut | With the limit |
+|---|---|---|
+| 1,200 writes a second | 0, 5 | 0, 4 |
+| 2,000 | 0, 13 | 0, 4 |
+| A flood, with live readers | 0, 32 | 0, 4 |
+| A flood, without | 11, 48 | 0, 4 |
+
+BURSTS
+
+## A live reader's move
+
+Each move flushed the reader's files, only to learn which pages of the index it had stored to. That is five wake-ups in a row: the flusher, the server, the flusher twice, and the node.
+If the kernel says that all other files are at rest, a small disposable file is now overwritten whole instead (`capture/overwrite.go`). **A move's median fell from 1.08 ms to 0.23.**
+With sweeps in steps of 64 pages in place of 24, the flusher fell from 0.07 cores to 0.02.
+
+A quarter of the reads still wait for a move, now mostly for the running reads to end. To move at each commit, and not at the first read that needs it, would spare
+the reads that follow their own write about 0.5 ms, and hold up as many others. It was not built.
+
+## What did not pay
+
+- **The encoder** is a third of the primary's node in a flood and a fifth at the peak, and its profile is as flat as [before](cheaper-deltas.md): no function has over a sixth of it, and that one is a copy out of cold memory.
+- **A large write.** 300 MiB took 5.5 s by `write` and the same through `mmap`, on four cores for all. Of that CPU, the Raft logs took 19%, the mesh and TLS 16, the collector and page faults 16,
+  the relay 10, the encoder 7, the archive 6, checkpoints 4 and the mount 3. No one change is worth a factor.
+- **Reading `/proc`** for the owners of locks is 2% of the node. A descriptor that stays open would halve that, for 0.05 ms.
