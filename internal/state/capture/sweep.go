@@ -34,7 +34,7 @@ type sweep struct {
 	all int
 }
 
-// sweepOn follows a cut, or a burst that gets none and counts as a prompt one. The caller holds flushMu.
+// sweepOn follows a cut. The caller holds flushMu.
 func (m *Mount) sweepOn(prompt bool) {
 	s, l := &m.sweep, &m.fs.log
 	defer l.beginRest()

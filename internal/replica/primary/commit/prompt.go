@@ -29,8 +29,8 @@ const (
 	// Those get their cut after idleOpenTime already, at any moment when no write is running, since that holds none up.
 	idleOpenTime = 500 * time.Microsecond
 
-	// A failover leaves in doubt the writes that the last cut has listed. So no prompt cut lists more than maxListed,
-	// as it would on a machine that is short of CPU, where failovers are likeliest.
+	// A failover leaves in doubt the writes that the last cut has listed. So no response is worth a cut that lists more
+	// than maxListed, as it would on a machine that is short of CPU, where failovers are likeliest.
 	maxListed = 4
 )
 
@@ -52,18 +52,15 @@ type prompter struct {
 // AllowPromptCuts says whether the mount can take them for now.
 func (p *Pipeline) AllowPromptCuts(allowed bool) { p.allowsPrompt = allowed }
 
-// NoteBurst says that the app has written much since the last cut. If that is not to be cut, it is flushed.
-func (p *Pipeline) NoteBurst(time.Duration) {
-	p.hasBurst = true
-	p.flushDue = p.flushDue || p.allowsPrompt && p.wouldListMany()
-}
+// NoteBurst says that the app has written much since the last cut.
+func (p *Pipeline) NoteBurst(time.Duration) { p.hasBurst = true }
 
 // promptAt returns when a prompt cut is due.
 func (p *Pipeline) promptAt() time.Duration {
 	at := Never
 	switch {
 	case !p.allowsPrompt, p.next.blocksApp:
-	case p.hasBurst && len(p.writing) > 0 && !p.wouldListMany():
+	case p.hasBurst && len(p.writing) > 0:
 		at = p.sealAt + burstInterval
 	case len(p.next.held) == 0, !p.respondsPromptly(), p.unshipped > 1:
 	case p.phase == open, !p.hasLiveReaders: // Once the gate is shut, the usual cut is either near or too far.

@@ -142,19 +142,6 @@ func TestNoResponseIsWorthACutThatWouldLeaveManyWritesInDoubt(t *testing.T) {
 		wait 500us -> record c, seal promptly`)
 }
 
-func TestABurstIsNotCutIfThatWouldLeaveManyWritesInDoubt(t *testing.T) {
-	play(t, afterAQuietCut+`
-		write d    -> look up d
-		absent d   -> run d
-		write e    -> look up e
-		absent e   -> run e
-		write f    -> look up f
-		absent f   -> run f
-		burst
-		finish b   -> record b, record c as running, record d as running, record e as running, `+
-		`record f as running, seal promptly`)
-}
-
 func TestAUsualCutFollowsAPromptOneThoughNothingWaitsForIt(t *testing.T) {
 	play(t, afterASlowCommit+bIsCutPromptly+`
 		commit     -> release b
