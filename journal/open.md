@@ -209,6 +209,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **A warm small file takes over four times as long to read as on a plain directory,** against a target of three. All of it is the one round trip for the open
   ([why it is still made](capture.md#round-trips-for-a-small-file)). Under the race detector 20,000 files take 2 to 3 s, so the soak's audit has a margin of only about two.
   [Other file work](file-work.md) is bound by round trips too.
+- **A failover in a flood of writes can leave dozens in doubt,** since cuts during a burst list all that admission has let into the app ([short-gates.md](short-gates.md#bursts-and-doubts)).
 - **With live readers, each cut still reports the locks of every open file** ([idle-files.md](idle-files.md)). `st_dev` [changes with each mount](file-work.md#what-programs-expect).
 - **An app that opens SQLite for each request, with a rollback journal,** makes [17 round trips for each write](capture.md#round-trips-for-a-rollback-journal), and
   reaches 0.30 of the bare rate, against a target of 0.6. At ee1446f it reached 0.34, and that last tenth is not explained. [No way of waiting](round-trips.md)

@@ -1,6 +1,6 @@
 # Short gates: what the app and its readers wait for
 
-**State: on wherever there is a write log.** RESULTS
+**State: on wherever there is a write log.**
 
 **Problem.** The app made 3,070 writes a second on Driftwell and 5,100 bare with its syncs off, and nobody had taken the difference apart.
 A write's excess was 5.9 ms, against a target of 4. The guess was that the gate caused both.
@@ -75,7 +75,8 @@ The kept rule also lets a usual cut follow 0.5 ms after the last, where it was 1
 
 ## Bursts and doubts
 
-A cut during a burst listed every write that queued in the app. In a flood admission lets in 30 to 190, so a failover would have left 50 to 90 in doubt on the mean. Bursts now have the limit of four that responses had.
+A cut during a burst lists every write that queues in the app. In a flood admission lets in 30 to 190, and a cut listed 45 to 88 on the mean. A failover leaves those in doubt.
+The commit "commit: cut no burst that would leave many writes in doubt" gave bursts the limit of four that responses have. **It lost, and was reverted.**
 
 | In the model: writes in doubt, p50 and p99 | All bursts are cut | With the limit |
 |---|---|---|
@@ -84,7 +85,16 @@ A cut during a burst listed every write that queued in the app. In a flood admis
 | A flood, with live readers | 0, 32 | 0, 4 |
 | A flood, without | 11, 48 | 0, 4 |
 
-BURSTS
+The model showed no cost. But real floods did, in two pairs of runs of `-bench 'Capacity$' -state-mib 256 -length 6s`, of which the second pair had busier cores:
+
+| | All bursts are cut (kept) | With the limit |
+|---|---|---|
+| Writes a second | 1,982; 1,488 | 1,816; 1,423 |
+| From a seal to its commit, ms | 26; 26 | 61; 50 |
+| Sent, as one part in | 53.5; 55.5 | **45.2; 42.4** |
+| Listed by a cut | 45; 65 | 1; 1 |
+
+The bytes rise, probably because a large cut has lost the versions of the store's log that its pages were copied from. At the main job's peak the limit gains next to nothing. The better cure is to admit fewer writes to an app that runs one at a time.
 
 ## A live reader's move
 

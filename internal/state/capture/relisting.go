@@ -7,9 +7,9 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
-// An app may keep read locks on thousands of idle files. So among many, a pass lists only the files whose locks may have
-// changed since they were last listed. The kernel reports a change before its call returns. One that is not reported by
-// the time of the listing has therefore had no work done under it at the pass's instant. A write lock of which the
+// An app may keep read locks on thousands of idle files. So among many, a pass lists only the files whose locks may
+// have changed since they were last listed. The kernel reports a change before its call returns. So a lock that is not
+// reported by the time of the listing has had no work done under it at the pass's instant. A write lock of which the
 // tracer of locks has told is looked for in any case, since the pass will hear no more of it.
 
 // relisting is part of a [lockState].
