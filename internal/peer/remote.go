@@ -57,7 +57,7 @@ type remote struct {
 func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {
 	ctx, stop := context.WithCancel(m.ctx)
 	r := &remote{mesh: m, node: node, outbox: newOutbox(), stop: stop}
-	r.interest.hurry = make(chan struct{}, 1)
+	r.interest.hurry, r.interest.alarmed = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.dialer.addr, r.dialer.network, r.dialer.gate = addr, m.network, m.gate
 	r.dialer.tls = m.credentials.ClientTLS(pki.Node, string(node))
 	return ctx, r

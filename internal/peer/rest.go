@@ -2,7 +2,7 @@ package peer
 
 // Quick heartbeats between all pairs would be most of what an idle node does, and
 // would grow with the cluster. So they are quick only while a peer matters: while
-// messages or calls go to it, while someone monitors it, and when any heartbeat is
+// messages or calls go to it, while someone monitors it, and when its heartbeat is
 // overdue. Otherwise they rest, for longer the more peers there are.
 
 import (
@@ -31,6 +31,8 @@ type interest struct {
 	// active asks for one heartbeat, and hurry ends a rest for it.
 	active atomic.Bool
 	hurry  chan struct{}
+	// alarmed has a peer that rests sent its next heartbeat at once.
+	alarmed chan struct{}
 	// monitoredUntil is on the mesh's clock.
 	monitoredUntil atomic.Int64
 }
@@ -77,7 +79,8 @@ func (m *Mesh) restTime() time.Duration {
 }
 
 // alarm asks after every peer, because one that is overdue is seldom alone: its
-// site may be lost, or this node cut off.
+// site may be lost, or this node cut off. It asks each only once. Quick heartbeats to all
+// would fill a congested network further, and so raise the next alarm.
 func (m *Mesh) alarm() {
 	now, last, rest := m.clock(), m.alarmedAt.Load(), m.restTime()
 	if rest == 0 || now-time.Duration(last) < max(minAlarmGap, rest/4) || !m.alarmedAt.CompareAndSwap(last, int64(now)) {
@@ -86,7 +89,7 @@ func (m *Mesh) alarm() {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, r := range m.remotes {
-		r.interest.markActive()
+		notify.Wake(r.interest.alarmed)
 	}
 }
 
@@ -96,12 +99,19 @@ func (p *heartbeats) rest(interval time.Duration) (beatsLeft int64, err error) {
 	r := p.session.remote
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	// An alarm ends all rests at once, and the next heartbeats must not come in a burst.
-	for pause := rand.N(r.mesh.restTime() + 1); ; pause = r.mesh.restTime() {
+	// Many rests may begin at once, as after an alarm, and the next heartbeats must not come in a burst.
+	for pause := rand.N(r.mesh.restTime() + 1); ; {
 		rtt := time.Duration(r.rtt.Load())
 		timer.Reset(max(pause, interval))
-		if !p.await(timer, r.interest.hurry) {
+		select {
+		case <-timer.C:
+			pause = r.mesh.restTime()
+		case <-r.interest.alarmed:
+			pause = rand.N(r.mesh.restTime() + 1)
+		case <-r.interest.hurry:
 			return beatsUntilDown + int64(rtt/interval), context.Cause(p.session.ctx)
+		case <-p.session.ctx.Done():
+			return 0, context.Cause(p.session.ctx)
 		}
 		sent, err := p.ping()
 		if err != nil {

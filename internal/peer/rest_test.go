@@ -82,3 +82,27 @@ func TestADistantPeerIsNotDownAfterARest(t *testing.T) {
 		t.Errorf("it went down after its restart: %+v", stats)
 	}
 }
+
+// Heartbeats to a peer that is monitored are again the clock. A try that a starved machine spoils is repeated.
+func TestAnAlarmAsksADistantPeerOnlyOnce(t *testing.T) {
+	c, nodes := restingCluster(t)
+	self, far := c.Mesh(nodes[0]), nodes[2]
+	_ = c.Mesh(far).Close()
+	c.Await(nodes[0], far, false)
+	c.SetRTT(nodes[0], far, peer.MonitorFor/3)
+	c.Start(far)
+	c.Await(nodes[0], far, true)
+	sent := func(peerIndex int) uint64 { return self.Stats()[peerIndex].SentBytes }
+	monitored, other := sent(0), sent(1)
+	peertest.Until(t, "heartbeats to be few, for all the alarms", func() bool {
+		self.Monitor(nodes[1])
+		self.Alarm()
+		const span = 900 // bytes, or some thirty heartbeats
+		if sent(0)-monitored < span {
+			return false
+		}
+		few := sent(1)-other < span*2/3 // That includes the pongs.
+		monitored, other = sent(0), sent(1)
+		return few && self.Alive(far)
+	})
+}
