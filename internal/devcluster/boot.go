@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/admin"
@@ -12,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/devcluster/relay"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -47,7 +49,7 @@ func (s *supervisor) boot(ctx context.Context) error {
 	if err := putNetworkFirst(len(s.nodes)); err != nil {
 		s.logger.Warn("busy nodes may starve their network", "error", err)
 	}
-	if err := inParallel(s.nodes, func(m *machine) error { return m.perform(ctx, request{Verb: verbStart}) }); err != nil {
+	if err := s.startNodes(ctx); err != nil {
 		return err
 	}
 	config, err := credentials.LoadClientConfig(s.dir.config())
@@ -59,6 +61,17 @@ func (s *supervisor) boot(ctx context.Context) error {
 			return err
 		}
 		return m.perform(ctx, request{Verb: verbNoise, Percent: s.plan.Topology.site(m.site).NoisePercent})
+	})
+}
+
+// startNodes lets those beyond the first dozens join a few at a time. Each pair of nodes begins with handshakes and
+// quick heartbeats, and one machine cannot carry those of thousands of pairs at once.
+func (s *supervisor) startNodes(ctx context.Context) error {
+	const pause = 400 * time.Millisecond
+	return inParallel(s.nodes, func(m *machine) error {
+		later := max(0, slices.Index(s.nodes, m)-mostRelayedNodes)
+		notify.Sleep(ctx, time.Duration(later)*pause) // If ctx ends, so does the start.
+		return m.perform(ctx, request{Verb: verbStart})
 	})
 }
 

@@ -259,12 +259,13 @@ func (m *machine) spawn(extra Extra) error {
 
 // await polls ready until it succeeds, the process ends or ctx does.
 func (m *machine) await(ctx context.Context, ready func() error) error {
-	for {
+	const slowing = 16 // Dozens of nodes that are slow to start must not be slowed by the questions too.
+	for began := time.Now(); ; {
 		err := errors.New("its process ended")
 		if m.running() != nil {
 			if err = ready(); err == nil {
 				return nil
-			} else if notify.Sleep(ctx, pollInterval) {
+			} else if notify.Sleep(ctx, max(pollInterval, time.Since(began)/slowing)) {
 				continue
 			}
 		}

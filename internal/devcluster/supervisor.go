@@ -64,7 +64,7 @@ func Supervise(ctx context.Context, dir string, logger *slog.Logger) error {
 		return err
 	}
 	// The network is many tiny steps. With threads to spare, waking them for each took two fifths of its time.
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+(runtime.NumCPU()+len(s.machines))/16))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+(runtime.NumCPU()+len(s.machines))/16+s.network.Lanes()))
 	s.serve(ctx, listener)
 	// Waiting for the children here leaves no zombies for init to find.
 	err = inParallel(s.machines, (*machine).halt)

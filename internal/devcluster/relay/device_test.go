@@ -7,11 +7,11 @@ import (
 )
 
 func TestATunnelGivesTheMachineNoNewAddress(t *testing.T) {
-	opened, err := openTunnel()
+	opened, err := openTunnel(2)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _ = opened.Close() }()
+	defer func() { _ = opened.close() }()
 	devices, err := net.Interfaces()
 	found := false
 	for _, device := range devices {

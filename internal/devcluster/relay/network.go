@@ -10,7 +10,7 @@
 // the path is healed. A relay ends each TCP connection, so it cannot show loss,
 // congestion control or TCP's own timeouts. [Network.Route] can: it carries single packets.
 //
-// A [Network] owns a goroutine for its clock, one for each listener and routed path,
+// A [Network] owns a goroutine for its clock, one for each listener and lane,
 // and four for each connection. All have ended when [Network.Close] returns.
 package relay
 
@@ -113,6 +113,7 @@ type Network struct {
 
 	identify func(source, target netip.AddrPort) string
 	pooled   bool
+	lanes    int
 
 	ctx     context.Context
 	cancel  context.CancelFunc

@@ -22,21 +22,32 @@ const (
 	blocks     = 1 << (23 - blockBits)
 )
 
-// tunnel is a TUN device that gets all packets for a block of addresses. The device and its route end with the file.
+// tunnel is a TUN device that gets all packets for a block of addresses. The device and its route end with its
+// queues, among which the kernel shares out the connections.
 type tunnel struct {
-	*os.File
-	block uint32
+	queues []*os.File
+	block  uint32
 }
 
-func openTunnel() (*tunnel, error) {
-	device := &netlink.Tuntap{
-		LinkAttrs: netlink.LinkAttrs{Name: "dwdev%d"},
-		Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, NonPersist: true, Queues: 1,
+func (t *tunnel) close() (err error) {
+	for _, queue := range t.queues {
+		err = errors.Join(err, queue.Close())
 	}
-	if err := netlink.LinkAdd(device); err != nil {
-		return nil, fmt.Errorf("make a TUN device: %w", err)
+	return err
+}
+
+func openTunnel(queues int) (*tunnel, error) {
+	t, device := new(tunnel), &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: "dwdev%d"}}
+	for range queues { // The first gives the device its name. Asked for all at once, the library makes a device for each.
+		device = &netlink.Tuntap{
+			LinkAttrs: netlink.LinkAttrs{Name: device.Name},
+			Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_MULTI_QUEUE_DEFAULTS, NonPersist: true, Queues: 1,
+		}
+		if err := netlink.LinkAdd(device); err != nil {
+			return nil, fmt.Errorf("make a TUN device: %w", errors.Join(err, t.close()))
+		}
+		t.queues = append(t.queues, device.Fds...)
 	}
-	t := &tunnel{File: device.Fds[0]}
 	err := errors.Join(
 		netlink.LinkSetMTU(device, packetBytes),
 		netlink.LinkSetTxQLen(device, tunnelQueue),
@@ -47,7 +58,7 @@ func openTunnel() (*tunnel, error) {
 		t.block, err = routeFreeBlock(device.Index)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("set up %s: %w", device.Name, errors.Join(err, t.Close()))
+		return nil, fmt.Errorf("set up %s: %w", device.Name, errors.Join(err, t.close()))
 	}
 	return t, nil
 }
