@@ -11,8 +11,12 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -66,19 +70,39 @@ func (c *cache) load(put func(key string, value []byte) error) (whole bool, err 
 			damage = cmp.Or(damage, fmt.Errorf("%.80q: %w", key, err))
 		}
 	}
-	for _, key := range slices.Sorted(maps.Keys(latest)) {
-		if key != wholeKey {
-			if err := put(key, latest[key]); err != nil {
-				damage = cmp.Or(damage, fmt.Errorf("%.80q: %w", key, err))
-				continue
-			}
+	keys := slices.Sorted(maps.Keys(latest))
+	for i, err := range putAll(keys, func(key string) error { return put(key, latest[key]) }) {
+		if err != nil {
+			damage = cmp.Or(damage, fmt.Errorf("%.80q: %w", keys[i], err))
+		} else {
+			c.keys[keys[i]] = true
 		}
-		c.keys[key] = true
 	}
 	if damage != nil {
 		delete(c.keys, wholeKey)
 	}
 	return c.keys[wholeKey], damage
+}
+
+// putAll returns each key's error. It goes in order, but shares out the services of a large cluster among the
+// processors, since a node does nothing else until it has them.
+func putAll(keys []string, put func(key string) error) []error {
+	const leastShared = 256
+	errs := make([]error, len(keys))
+	var sharing errgroup.Group
+	sharing.SetLimit(runtime.GOMAXPROCS(0))
+	for i, key := range keys {
+		if len(keys) >= leastShared && strings.HasPrefix(key, serviceKind) {
+			sharing.Go(func() error { errs[i] = put(key); return nil })
+			continue
+		}
+		_ = sharing.Wait() // They return no error.
+		if key != wholeKey {
+			errs[i] = put(key)
+		}
+	}
+	_ = sharing.Wait()
+	return errs
 }
 
 func seal(key string, value []byte) []byte {
