@@ -38,6 +38,9 @@ func (ts *tenants) watch() {
 	for pause := watchInterval; notify.Sleep(ts.ctx, pause) && ts.dropUnused(); {
 		began := time.Now()
 		ts.looks++
+		if ts.looks%dozerLooks != 0 && ts.allAreStill() {
+			continue
+		}
 		ts.checkMemory()
 		ts.checkLoans()
 		ts.checkThrashing()
@@ -46,6 +49,24 @@ func (ts *tenants) watch() {
 		ts.checkTerminals()
 		pause = max(watchInterval, 3*time.Since(began)) // at most a quarter of a core
 	}
+}
+
+// isStill reports whether most looks may pass a container over. A disk can be filled too quickly for that.
+func (c *Container) isStill() bool { return c.dozes.Load() && c.scratch == nil }
+
+func (ts *tenants) allAreStill() bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	hasAny := false
+	for _, t := range ts.byName {
+		for c, running := range t.containers {
+			if !running || !c.isStill() {
+				return false
+			}
+			hasAny = true
+		}
+	}
+	return hasAny
 }
 
 func (ts *tenants) checkMemory() {
@@ -167,7 +188,7 @@ func (ts *tenants) measure(held func(*Container) int64) holdings {
 	for _, t := range ts.byName {
 		containers, passesOver := map[*Container]int64{}, false
 		for c, running := range t.containers {
-			if running && c.dozes.Load() && c.scratch == nil && ts.looks%dozerLooks != 0 {
+			if running && c.isStill() && ts.looks%dozerLooks != 0 {
 				passesOver = true
 			} else if running {
 				containers[c] = 0

@@ -1,0 +1,42 @@
+package container
+
+import (
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/fair"
+)
+
+func (s street) doze(config Config) *Container {
+	s.t.Helper()
+	c, err := s.Create(config)
+	check(s.t, err)
+	check(s.t, c.Doze())
+	eventually(s.t, "the app has its memory", func() bool { return echoes(s.t.Context(), c) })
+	return c
+}
+
+func TestADozingAppIsChargedForOnlyIfItIsRoused(t *testing.T) {
+	s := newStreet(t, func(*Runtime) {})
+	dropped, roused := s.doze(holder("alice", 1)), s.doze(holder("bob", 1))
+	check(t, dropped.Close())
+	if samples := s.Sample(); len(samples) > 0 {
+		t.Errorf("the samples are %v", samples)
+	}
+	check(t, roused.Restless())
+	roused.Rouse()
+	if samples := s.Sample(); len(samples) != 1 || samples[0].Tenant != "bob" || samples[0].CPU == 0 {
+		t.Errorf("the samples are %v", samples)
+	}
+}
+
+func TestADozingAppSaysWhenItsTenantNeedsItsMemory(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 400 * mib, All: 2048 * mib} })
+	dozing := s.doze(largeHolder("alice", 130))
+	if taken := dozing.Footprint(); taken.CrowdsTenant || taken.HeldBytes < 130*mib {
+		t.Errorf("alone it takes %+v", taken)
+	}
+	s.wentOn(s.settle(largeHolder("alice", 190)))
+	if !dozing.Footprint().CrowdsTenant {
+		t.Error("it does not give way")
+	}
+}
