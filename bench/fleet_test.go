@@ -23,12 +23,12 @@ var (
 	fleetNodes    = flag.String("fleet-nodes", "10,70", "the sizes of cluster to run the fleet on, unless there is a -cluster")
 	fleetServices = flag.String("fleet-services", "500,5000", "the numbers of services at which to measure the idle fleet")
 	fleetRate     = flag.Float64("fleet-rate", 1000, "the tenants' requests a second, all together")
-	fleetPhases   = flag.String("fleet-phases", "wake,day,hostile,loss,restart", "what to measure besides the idle fleet")
+	// tenantSleep is far below the default, so that the benchmark need not wait for that.
+	tenantSleep = flag.Duration("fleet-sleep", 15*time.Second, "the services' sleep; below 10s no app dozes")
+	fleetPhases = flag.String("fleet-phases", "wake,day,hostile,loss,restart", "what to measure besides the idle fleet")
 )
 
 const (
-	// tenantSleep is far below the default, so that the benchmark need not wait for that.
-	tenantSleep = 15 * time.Second
 	// settleTime lets sleeping members suspend their copies, and quiet nodes give back memory.
 	settleTime = 30 * time.Second
 	idleWindow = 20 * time.Second
@@ -168,7 +168,7 @@ type idleCost struct{ members, memoryBytes, goroutines, descriptors float64 }
 // measureIdle charges members with all that nodes hold beyond what they did when
 // empty, so each also bears its share of the node's mirror of the catalog.
 func (f *fleet) measureIdle(name string, empty idleCost) idleCost {
-	for deadline := time.Now().Add(rig.Patience); ; Hold(f.b, tenantSleep/3) {
+	for deadline := time.Now().Add(rig.Patience); ; Hold(f.b, *tenantSleep/3) {
 		scraped := f.scrape()
 		awake := total(scraped, "driftwell_member_role") - total(scraped, "driftwell_member_asleep")
 		if awake == 0 || time.Now().After(deadline) {

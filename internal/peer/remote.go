@@ -103,6 +103,8 @@ func (r *remote) run(ctx context.Context) {
 		}
 		if wasAlive {
 			r.goDown()
+		} else if lingered {
+			r.tellOfSuspicion()
 		}
 		r.outbox.expire(keepUnsent)
 		if !notify.Await(ctx, pause.C) {

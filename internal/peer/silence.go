@@ -60,16 +60,23 @@ func (p *heartbeats) linger(beatsLeft int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if r := p.session.remote; p.isUp {
+		r.lingering.Store(p.session)
 		r.session.Store(nil)
 		p.endCalls(errSilent)
 		p.isUp, p.calls = false, nil
-		r.lingering.Store(p.session)
 		r.interest.markActive()
 		r.report(errSilent, true)
 		r.mesh.server.inbound.closeCallsFrom(r.node)
 		r.goDown()
 	}
 	return true
+}
+
+// Lingers reports whether a node is down, but may only be late. If it comes up next, it has not restarted, and has
+// lost no message but those that were unsent as it went down. If not, the callers of [Mesh.OnSuspicion] are told.
+func (m *Mesh) Lingers(node id.Node) bool {
+	r := m.remote(node)
+	return r != nil && r.lingering.Load() != nil
 }
 
 // endLingering is for a peer that has connected anew, as after a restart. No pong will come on the old connection.

@@ -21,7 +21,8 @@ func (m *Mesh) Suspects(node id.Node) bool {
 	return r != nil && r.suspected.Load()
 }
 
-// OnSuspicion adds a function to be called after each change of [Mesh.Suspects]. It must not block. Calls may overlap.
+// OnSuspicion adds a function to be called after each change of [Mesh.Suspects], and when a node has lingered in vain.
+// It must not block. Calls may overlap.
 func (m *Mesh) OnSuspicion(fn func(id.Node)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -37,6 +38,10 @@ func (r *remote) setSuspected(suspected bool) {
 	if suspected {
 		r.mesh.log.Info("peer is suspected", "peer", r.node)
 	}
+	r.tellOfSuspicion()
+}
+
+func (r *remote) tellOfSuspicion() {
 	r.mesh.mu.RLock()
 	watchers := r.mesh.suspicionWatchers
 	r.mesh.mu.RUnlock()

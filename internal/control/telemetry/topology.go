@@ -48,6 +48,8 @@ type TopologyCacheConfig struct {
 	Nodes         func() []catalog.Node
 	FreeDiskBytes func() int64
 	Limits        *Limits
+	// YieldedBytes, if set, returns the memory that is given up as soon as it is wanted.
+	YieldedBytes func() int64
 }
 
 // TopologyCache measures the topology that all of a node's planners share. It asks other nodes
@@ -115,6 +117,9 @@ func keepLeast[K comparable](least map[K]time.Duration, key K, rtt time.Duration
 
 func (c *TopologyCache) vitals(context.Context, id.Node, struct{}) (vitals, error) {
 	v := vitals{Free: freeOfMachine(), RTT: map[id.Site]time.Duration{}}
+	if c.config.YieldedBytes != nil {
+		v.Free.MemoryBytes += c.config.YieldedBytes()
+	}
 	v.LimitReached = c.config.Limits.Reached()
 	if v.LimitReached != "" {
 		v.Free.MemoryBytes = 0 // so that no copy is planned here

@@ -70,6 +70,7 @@ type Member struct {
 	onExit func()
 	// rejoinWait is nil unless the member rejoins in turn.
 	rejoinWait *rejoinWait
+	excuses    excuses
 
 	mu   sync.Mutex
 	life lifecycle.Member
@@ -229,6 +230,9 @@ func (m *Member) stepLocked(event func()) {
 	if m.next != *m.view.Load() {
 		m.view.Store(new(m.next))
 		m.changed.Broadcast()
+		if m.next.awake {
+			m.endExcuses()
+		}
 	}
 	m.stepped.Broadcast()
 }
@@ -349,6 +353,12 @@ func (m *Member) NodeChanged(node id.Node) {
 
 // LivenessChanged reports that a node has gone down or come up. It never blocks.
 func (m *Member) LivenessChanged(node id.Node) {
+	if !m.keepsBack(node) {
+		m.tellOfLiveness(node)
+	}
+}
+
+func (m *Member) tellOfLiveness(node id.Node) {
 	if r := m.view.Load().run; r != nil {
 		r.driver.LivenessChanged(node)
 		m.NodeChanged(node)
@@ -356,9 +366,10 @@ func (m *Member) LivenessChanged(node id.Node) {
 	}
 }
 
-// SuspicionChanged reports a change of [peer.Mesh.Suspects].
+// SuspicionChanged reports a change of [peer.Mesh.Suspects], or that a node is no longer expected back.
 func (m *Member) SuspicionChanged(node id.Node) {
-	if m.actsOnSuspicionOf(node) {
+	isGone := m.excuses.has(node) && !m.node.Peers.Lingers(node) && !m.node.Peers.Alive(node)
+	if isGone || m.actsOnSuspicionOf(node) {
 		m.LivenessChanged(node)
 	}
 }

@@ -211,10 +211,17 @@ type network struct {
 
 func (n network) Alive(node id.Node) bool {
 	suspected := n.member.actsOnSuspicionOf(node) && n.Suspects(node)
-	return n.Mesh.Alive(node) && !suspected
+	isAlive := n.Mesh.Alive(node) && !suspected || n.member.excuses.has(node)
+	if !isAlive && n.Lingers(node) {
+		n.member.stir()
+	}
+	return isAlive
 }
 
-func (n network) Send(to id.Node, msg []byte) { n.SendFor(n.member.Sandbox.Tenant, to, n.topic, msg) }
+func (n network) Send(to id.Node, msg []byte) {
+	n.member.stir()
+	n.SendFor(n.member.Sandbox.Tenant, to, n.topic, msg)
+}
 
 // Receive takes a message of the group's, and reports whether the member is running. It
 // drops entries for which the disk has no space, and the leader sends them again.
@@ -223,6 +230,7 @@ func (m *Member) Receive(from id.Node, msg []byte) (running bool) {
 	if v.run == nil {
 		return false
 	}
+	m.stir()
 	if v.standing.witness {
 		m.Use(1) // it has no other sign of its group's life
 	}
@@ -320,6 +328,7 @@ func (m *Member) Tick(freeBytes int64) {
 	}
 	unavailable := before.awake && before.run != nil && before.unavailable()
 	now, working := m.node.Clock(), false
+	m.excuses.tick(now)
 	dozing, _ := before.dozing()
 	if p := before.primary(); p != nil && sleepAfter > 0 {
 		var due bool
