@@ -8,6 +8,7 @@
 package app
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,10 @@ import (
 const (
 	// A starting app is probed often at first, because a failover waits for it.
 	firstProbeInterval = 2 * time.Millisecond
-	maxProbeInterval   = 100 * time.Millisecond
-	probeTimeout       = 5 * time.Second
+	// One of a crowd is probed less, since its probes would take the processors from the others.
+	firstProbeInCrowd = 16 * time.Millisecond
+	maxProbeInterval  = 100 * time.Millisecond
+	probeTimeout      = 5 * time.Second
 
 	// A reader is given one part in copyPatienceShare of the request timeout, and at least minCopyPatience.
 	minCopyPatience, copyPatienceShare = 5 * time.Second, 6
@@ -102,6 +105,8 @@ type App struct {
 	spec    spec.Spec
 	outputs []*lineWriter
 	untried bool
+	// firstProbe, if set, takes the place of firstProbeInterval.
+	firstProbe time.Duration
 	// rehearses is set if no client waits for the start.
 	rehearses bool
 	replaces  bool
@@ -148,6 +153,9 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	a := &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits, replaces: l.Replaces}
 	a.client, a.rehearses = l.newClient(c, l.Spec.Port, l.Parsers), l.Untried && !l.Primary
 	a.doubtsPort = l.DoubtsPort()
+	if l.GivesWay {
+		a.firstProbe = firstProbeInCrowd
+	}
 	isShownByHealth := l.Spec.Health != ""
 	a.protocol.parser.dial, a.protocol.spec = a.client.dial, &a.spec
 	a.protocol.passed = !l.ChecksProtocol || !l.Spec.ServesHTTP() || isShownByHealth
@@ -273,7 +281,7 @@ func (a *App) waitHealthy(ctx context.Context) error {
 	// Close would interrupt a probe, but the caller is still waiting here.
 	defer context.AfterFunc(ctx, func() { _ = a.Kill() })()
 	search := portSearch{app: a, lookedAt: time.Now()}
-	for interval := firstProbeInterval; ; interval = min(interval+interval/8, maxProbeInterval) {
+	for interval := cmp.Or(a.firstProbe, firstProbeInterval); ; interval = min(interval+interval/8, maxProbeInterval) {
 		err := a.probe(ctx)
 		if settle := min(a.exits.settleTime(), a.longestSettling()); err == nil && a.SteadyFor() < settle {
 			err = fmt.Errorf("its containers have not all run for %v, within which one has been exiting", settle)
