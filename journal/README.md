@@ -128,6 +128,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Dozing](dozing.md) | How does an idle app answer at once, however slowly it starts? |
 | [Seventy nodes on one kernel](many-nodes.md) | How do the kernel's programs tell a killing, with no place on a tracepoint? |
 | [Balancing a fleet](balancing.md) | Who should choose what leaves a crowded machine? |
+| [Seventy sites with delays](seventy-sites.md) | What kept 70 nodes from running on one machine, and what do they cost? |
 | [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Stock kernels](stock-kernels.md) | What differs on the kernels that users have, and how does a node find out? |

@@ -23,3 +23,20 @@ An operator can restore a key while the directory is unproven. The other order w
 
 **What it does not cover.** If the directory and all of a key's members go back by snapshots, nothing is left that knows. A plain service has the same limit.
 At cluster version 3 there is no list of disks, so only the wait for every node applies, and only under an upgraded leader.
+
+## Not waiting for every node
+
+Among 70 sites one is usually down, so after a power cut new keys wait for an operator. We looked for a sound way to let the census end with s sites silent, and built none.
+
+Say that a key is on W of N sites before it answers, and that R sites must list theirs. At least W+R-N of those held it, and the key begins empty twice only if all of them have lost it unnoticed.
+Today W is 2f+1 and R is N, so that takes 2f+1 old disks. Rows are lost only when over f of the directory's own disks are old, so a margin of f is no margin.
+
+| Rule | Old disks that hide a key |
+|---|---|
+| Today's | 2f+1 |
+| End the census with f sites silent | f+1, which the directory's loss has already shown to be possible |
+| Record at a majority, and ask a majority | 1 |
+| Record at 2f+1+s sites, and allow s silent | 2f+1 |
+
+Only the last keeps today's promise. It needs records on nodes that hold no member, and their erasure. It must hold for every key that the directory may have forgotten, so also for those of the previous release, and of a cluster that was
+then too small. A directory that has gone back cannot itself remember which those were. New keys would also need s more sites up, which worsens the other known issue, on three sites.

@@ -48,7 +48,8 @@ type check struct {
 
 // Examine runs every check.
 func Examine(ctx context.Context, c Config) []Finding {
-	return run(slices.Concat([]check{{"root", checkRoot}}, kernelChecks(c.inScratch(checkUserNamespaces)), tracing, []check{
+	kernel := kernelChecks(c.inScratch(checkUserNamespaces))
+	return run(slices.Concat([]check{{"root", checkRoot}}, kernel, tracing, []check{
 		{"open files", checkOpenFiles}, {"tenants' shares", checkShares}, {"TCP memory", checkTCPMemory},
 		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)},
 		{"overlays", c.inScratch(checkOverlays)}, {"scratch disks", checkScratchDisks}, {"write log", checkWriteLog},
