@@ -316,11 +316,21 @@ func TestSleepersLeaveADiskThatIsFilling(t *testing.T) {
 				time.Sleep(time.Minute)
 				m := b.machines[full]
 				m.disk.SetCapacity(m.disk.Used() + 270<<20)
+				starts := func() (n int32) {
+					for _, m := range b.machines {
+						n += m.platform.starts.Load()
+					}
+					return n
+				}
+				before := starts()
 				time.Sleep(2 * time.Minute)
 				for _, key := range b.keys {
 					if s := b.status(key); s.Primary.Node == m.Name || s.Member(m.Name).Role == status.RoleBackup {
 						t.Errorf("%s is still there: %+v", key, s)
 					}
+				}
+				if n := starts() - before; n > 0 {
+					t.Errorf("%d apps were started", n)
 				}
 				b.close()
 			})

@@ -90,7 +90,9 @@ type platform struct {
 	breaksApps atomic.Bool
 	// hasDamagedImage does that until the image is checked.
 	hasDamagedImage atomic.Bool
-	load            appLoad
+	// starts counts its apps.
+	starts atomic.Int32
+	load   appLoad
 }
 
 func (p *platform) Get(digest string) (*image.Image, error) {
@@ -137,6 +139,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 	}
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
 	started.load = &p.load
+	p.starts.Add(1)
 	started.broken = started.broken || launcher.Secrets[brokenEnv] != ""
 	started.astray, started.seeks = launcher.Spec.Env[astrayEnv] != "", launcher.Spec.Env[seekEnv]
 	started.picky = launcher.Spec.Env[pickyEnv] != ""

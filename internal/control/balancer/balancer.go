@@ -192,7 +192,7 @@ func (b *Balancer) View() capacity.View {
 		}
 		hardware[n.Name] = h.Hardware
 		if known && (n.Name == b.self || b.cfg.Peers.Alive(n.Name)) {
-			h.Account.Node, h.Account.Site = n.Name, n.Site
+			h.Account.Node, h.Account.Site, h.Account.Inherits = n.Name, n.Site, slices.Clone(h.Account.Inherits)
 			view[n.Name] = &h.Account
 		}
 	}
@@ -207,7 +207,7 @@ func (b *Balancer) View() capacity.View {
 	b.expected = slices.DeleteFunc(b.expected, func(e expectation) bool { return time.Now().After(e.until) })
 	for _, e := range b.expected {
 		if account := view[e.node]; account != nil {
-			view[e.node] = account.With(e.charge)
+			account.Add(e.charge)
 		}
 	}
 	b.view.Store(&datedView{view, time.Now()})

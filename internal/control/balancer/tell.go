@@ -142,26 +142,25 @@ func (b *Balancer) heirs() map[id.Node]map[string]capacity.Resources {
 	return heirs
 }
 
+// differsFrom goes by shares, so other programs that come and go on an idle node's machine are no news.
 func (n news) differsFrom(old news) bool {
-	has := n.Account.Capacity
-	differ := func(x, y capacity.Resources) bool {
-		d := x.Plus(-1, y)
-		return math.Abs(d.Cores) > notable*has.Cores || math.Abs(d.MemoryBytes) > notable*has.MemoryBytes ||
-			math.Abs(d.DiskBytes) > notable*has.DiskBytes
-	}
 	sameKeys := maps.EqualFunc(n.Heirs, old.Heirs, func(_, _ capacity.Resources) bool { return true })
 	sameHardware := slices.Equal(n.Hardware.CPUs, old.Hardware.CPUs) && n.Hardware.OwnMemory == old.Hardware.OwnMemory
-	_, afterLoss := n.Account.WorstLoss()
-	_, wasAfterLoss := old.Account.WorstLoss()
-	return !sameKeys || !sameHardware || differ(n.bequeathed(), old.bequeathed()) ||
-		differ(has, old.Account.Capacity) || differ(n.Account.Used, old.Account.Used) ||
-		n.Account.Reserved != old.Account.Reserved || n.Account.Dominant != old.Account.Dominant ||
-		math.Abs(afterLoss-wasAfterLoss) > notable
+	sameShares := slices.EqualFunc(n.shares(), old.shares(), func(x, y float64) bool { return math.Abs(x-y) < notable })
+	return !sameKeys || !sameHardware || !sameShares ||
+		n.Account.Reserved != old.Account.Reserved || n.Account.Dominant != old.Account.Dominant
 }
 
-func (n news) bequeathed() (sum capacity.Resources) {
+func (n news) shares() []float64 {
+	_, afterLoss := n.Account.WorstLoss()
+	shares, has := []float64{afterLoss}, n.Account.Capacity
+	var bequeathed capacity.Resources
 	for _, uses := range n.Heirs {
-		sum = sum.Plus(1, uses)
+		bequeathed = bequeathed.Plus(1, uses)
 	}
-	return sum
+	share := func(used, of float64) float64 { return used / max(of, math.SmallestNonzeroFloat32) }
+	for _, r := range []capacity.Resources{n.Account.Used, bequeathed} {
+		shares = append(shares, share(r.Cores, has.Cores), share(r.MemoryBytes, has.MemoryBytes))
+	}
+	return append(shares, share(n.Account.Used.DiskBytes, has.DiskBytes))
 }

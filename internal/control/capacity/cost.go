@@ -146,6 +146,12 @@ func (v View) MoveToll(service string, d Demand, from, to id.Node) time.Duration
 	return d.asDelay(target.rise(Charge{}, role)+source.rise(role, Charge{}), 2*MaxDetour)
 }
 
+// WouldFill reports whether a new copy would leave a node's disk so full that it would shed.
+func (v View) WouldFill(node id.Node, d Demand) bool {
+	a := v[node]
+	return a != nil && a.booked().DiskBytes+d.Backup.DiskBytes > highPressure*a.limits().DiskBytes
+}
+
 // Lot returns the share of its usual weight that a node with such a toll has, in a lot between nodes that are equally
 // near. If all choices went to the cheapest, a burst of them would crowd that one before its account showed it.
 func Lot(toll time.Duration) float64 { return 1 / (1 + float64(toll)/float64(time.Millisecond)) }

@@ -123,6 +123,9 @@ func TestTolls(t *testing.T) {
 	heir.Add(demand(6, 0).BackupCharge("a"))
 	busy.ServiceCores, alone.ServiceCores, alone.Dominant = 9, 9, "shop"
 	v, d := viewOf(node("a", 7, 0), heir, busy, alone, node("full", 0, 8.9)), demand(1, 1)
+	if !v.WouldFill("full", d) || v.WouldFill("a", d) || v.WouldFill("new", d) {
+		t.Error("only the full node's disk should be filled")
+	}
 	for name, c := range map[string]struct {
 		toll    time.Duration
 		charged bool

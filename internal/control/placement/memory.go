@@ -27,9 +27,9 @@ type Memory struct {
 
 	LastCopy time.Time `json:"last_copy,omitzero"`
 	LastMove time.Time `json:"last_move,omitzero"`
-	// LastShed is when a crowded node last had the service move, and LastRepair when a repair last began a copy.
-	LastShed   time.Time `json:"last_shed,omitzero"`
-	LastRepair time.Time `json:"last_repair,omitzero"`
+	// LastShed is when a crowded node last had the service move. CopyBegan is for a copy of any cause but a founding.
+	LastShed  time.Time `json:"last_shed,omitzero"`
+	CopyBegan time.Time `json:"copy_began,omitzero"`
 	// MoveCost is the seconds of waiting that recent moves have added, for each request a second
 	// that needed the primary. Measured is set once the last move has been counted in it.
 	MoveCost float64 `json:"move_cost,omitempty"`
@@ -66,7 +66,7 @@ func (m *Memory) forgetFuture(now time.Time) {
 		limit(t, now)
 	}
 	limit(&m.LastShed, now)
-	limit(&m.LastRepair, now)
+	limit(&m.CopyBegan, now)
 	limit(&m.AvoidUntil, now.Add(firstAvoid<<maxBounces))
 	limit(&m.Orders.HeldUntil, now.Add(HoldFor))
 	for site, paid := range m.Paid {

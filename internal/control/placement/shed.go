@@ -11,7 +11,7 @@ func (m *Memory) Rests(now time.Time, rest time.Duration) (move, copying time.Du
 	if now.Before(m.Orders.HeldUntil) {
 		move = max(move, m.Orders.HeldUntil.Sub(now))
 	}
-	return move, max(move, left(m.LastCopy), left(m.LastRepair))
+	return move, max(move, left(m.LastCopy), left(m.CopyBegan))
 }
 
 // MayShed reports whether the app may be restarted for its node's sake. What closes streams, or takes long,

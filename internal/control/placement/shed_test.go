@@ -31,7 +31,7 @@ func TestAfterARepairOnlyACopyMustWait(t *testing.T) {
 		move, copying time.Duration
 	}{
 		"nothing":               {},
-		"a repair":              {placement.Memory{LastRepair: lately}, 0, 9 * time.Minute},
+		"a repair":              {placement.Memory{CopyBegan: lately}, 0, 9 * time.Minute},
 		"a planned copy":        {placement.Memory{LastCopy: lately}, 0, 9 * time.Minute},
 		"a shedding":            {placement.Memory{LastShed: lately}, 9 * time.Minute, 9 * time.Minute},
 		"a clock that is ahead": {placement.Memory{LastShed: ahead}, rest, rest},

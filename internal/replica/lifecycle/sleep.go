@@ -62,6 +62,14 @@ func (m *Member) HasJustWoken() bool { return m.awakeTicks < wakingTicks }
 // Use counts signs that the service is in use, and wakes the member.
 func (m *Member) Use(count int64) { m.awake, m.uses, m.idleTicks = true, m.uses+count, 0 }
 
+// Lull puts a member to sleep at once, unless it is engaged or busy. The next use wakes it.
+func (m *Member) Lull() {
+	const busyFrom = 5
+	if m.engaged == 0 && UsesPerTick(m.Busyness()) < busyFrom {
+		m.awake, m.brief, m.uses = false, false, 0
+	}
+}
+
 // Engage wakes the member, and keeps it awake until Disengage is called.
 func (m *Member) Engage() { m.engaged++; m.brief = false; m.Use(1) }
 

@@ -215,6 +215,10 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 	for _, n := range g.Nodes {
 		node := ForPlanner(n, topology, stateBytes)
 		node.Toll = accounts.MoveToll(r.cfg.Service.Name, demand, g.Primary, n.Name)
+		isPinned := n.Site == r.planning.Memory.Orders.Pin
+		if !n.Full && !isPinned && accounts.WouldFill(n.Name, demand) {
+			node.Free.DiskBytes = 0 // It would only shed the copy again.
+		}
 		node.Usable = node.Usable && !r.cutOff(g, n.Name)
 		// Only this primary avoids such a node. If it moved away for want of that voter, the next would move back.
 		if avoided := !n.Member && n.Down > 0 && r.cfg.Peers.Alive(n.Name); avoided && !n.Draining {

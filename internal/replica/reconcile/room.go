@@ -24,6 +24,7 @@ func (r *Reconciler) diskIsFull() bool {
 }
 
 // seekRoom plans a move for a primary whose disk has been filled, and that has nobody to hand over to.
+// Shedding usually comes first. This is the repair, for any placement and at any cluster version.
 // A plan is carried out even if room comes back, so a disk that goes to and fro costs one copy.
 //
 // A tenant that has only used up its share of the disk stays: it would go on to take its share of every other.
@@ -45,12 +46,14 @@ func (r *Reconciler) seekRoom() {
 	*since = time.Now()
 }
 
-// planForRoom prefers a copy that there is already, which may lack a vote, and then the nearest node.
+// planForRoom prefers a copy that there is already, which may lack a vote, and then the nearest uncrowded node.
 func (r *Reconciler) planForRoom(ctx context.Context, g mover.Group) (plan mover.Plan, found bool) {
 	if isChanging(g) {
 		return plan, false
 	}
-	nodes := slices.SortedFunc(slices.Values(g.Nodes), func(a, b mover.Node) int { return cmp.Or(cmp.Compare(a.RTT, b.RTT), cmp.Compare(a.Rank, b.Rank)) })
+	nodes := slices.SortedFunc(slices.Values(g.Nodes), func(a, b mover.Node) int {
+		return cmp.Or(cmp.Compare(a.RTT+g.Crowding(a.Name), b.RTT+g.Crowding(b.Name)), cmp.Compare(a.Rank, b.Rank))
+	})
 	for _, full := range []bool{true, false} {
 		for _, n := range nodes {
 			if n.Full != full || n.Name == g.Primary || n.Down > 0 || r.cutOff(g, n.Name) || ctx.Err() != nil {

@@ -37,11 +37,13 @@ func (r *Reconciler) backupToll() func(id.Node) time.Duration {
 	}
 }
 
-// noteRepair is told of a copy that has begun without a plan. It waits for nothing.
-func (r *Reconciler) noteRepair(at id.Node) {
-	r.cfg.Balancer.ExpectBackup(r.demand(), at)
+// noteCopy is told of each copy that has begun. It waits for nothing.
+func (r *Reconciler) noteCopy(at id.Node, isPlanned bool) {
+	if !isPlanned {
+		r.cfg.Balancer.ExpectBackup(r.demand(), at)
+	}
 	if r.automatic() && !r.cfg.Sandbox.Creating() {
-		r.planning.Memory.LastRepair = time.Now()
+		r.planning.Memory.CopyBegan = time.Now()
 		_ = r.saveMemory() // At worst the service is copied again too soon.
 	}
 }
