@@ -232,6 +232,9 @@ func (h *harbour) saturate(clients int) round {
 		h.load(clients, *marketSettle)
 	}
 	result := h.measure(func() []time.Duration { return h.load(clients, length) })
+	if len(h.markets) > 1 {
+		Progressf("primaries %s\n%s", h.primaries(), h.Run("nodes"))
+	}
 	h.each(h.markets, len(h.nodes), h.audit)
 	h.Run("delete", h.spec["name"].(string), "--yes")
 	return result

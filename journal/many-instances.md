@@ -28,7 +28,7 @@ In the last row, a group that had a leader replaced the voters that had yet to a
 notice seems also to make a member, with its syncs, at a node that never joined. The cure was to [let them rejoin in turn](bugs/thousands-of-instances-rejoined-at-once.md).
 
 All instances have one spec, and so drew the same lots for nodes. Now the key is in the lot. It also picks the founder within a site, and decides between sites within a millisecond.
-Four nodes had 709 to 800 members before, and 736 to 763 after. Nothing yet moves a busy instance off a crowded machine.
+Four nodes had 709 to 800 members before, and 736 to 763 after.
 
 | The directory's table | 100,000 rows | A million |
 |---|---|---|

@@ -7,4 +7,4 @@ In the unit test three such sites get a third each, where one got all. It replac
 
 **What it costs.** A commit can take up to 2 ms longer. That is a fifth of the main job's allowance, so the band is no wider. A flat 2 ms took a site at 6 ms for one at 4.
 
-**What it does not do.** A site whose nearest neighbour stands alone still leaves it everything. That needs an account of what each node would inherit, and a price on it. The loss of a site has not been timed again.
+**What it does not do.** A site whose nearest neighbour stands alone still leaves it everything. [The balancer](balancing.md) now prices what each node would inherit.
