@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	overloadMultiples = flag.String("overload-multiples", "1.5,2,4", "of the capacity, which BenchmarkOverload offers in turn")
+	overloadMultiples = flag.String("overload-multiples", "1.5,2,4", "of the capacity, for BenchmarkOverload to offer")
 	overloadMove      = flag.Bool("overload-move", true, "BenchmarkOverload then makes a move and a stall")
 	overloadFailovers = flag.Int("overload-failovers", 1, "how many failovers BenchmarkOverload then makes")
 	overloadWithheld  = flag.Int("overload-withheld", 1,
@@ -147,14 +147,16 @@ func (o *overload) exceedCapacity() {
 	o.table.Notef("at 0.8×: waits", "%s", describe(usual))
 	o.table.AtMost("  unanswered", "%.0f", float64(usual.Unanswered), 0)
 	for i, multiple := range multiples {
-		o.table.AtLeast(fmt.Sprintf("at %g×: useful answers, of capacity", multiple), "%.0f%%", 100*o.answerRate(over[i])/o.capacity, 90)
+		useful := 100 * o.answerRate(over[i]) / o.capacity
+		o.table.AtLeast(fmt.Sprintf("at %g×: useful answers, of capacity", multiple), "%.0f%%", useful, 90)
 		o.table.AtMost("  p99 excess of admitted attempts", "%.0f ms", millis(o.admittedExcess(over[i]).P99), 1000)
 		o.table.Notef("  attempts", "%s", o.fates(over[i]))
 		o.table.Notef("  the first refusal, after", "%.1f s", o.firstRefusal(over[i]))
 		o.table.Notef("  the generator's p99 lateness", "%.0f ms", millis(o.lateness(over[i]).P99))
 		o.judgeRecovery(after[i])
 	}
-	o.table.Notef("the primary's node: most memory", "%d MiB, from %d", rig.Peak(samples, "london-1").MemoryBytes/MiB, samples[0].Nodes["london-1"].MemoryBytes/MiB)
+	o.table.Notef("the primary's node: most memory", "%d MiB, from %d",
+		rig.Peak(samples, "london-1").MemoryBytes/MiB, samples[0].Nodes["london-1"].MemoryBytes/MiB)
 	o.table.Notef("readers started meanwhile", "%.0f", readers)
 }
 
@@ -192,7 +194,8 @@ func (o *overload) moveAndStall() {
 	o.finish()
 
 	o.learnNormal(calm)
-	o.table.Target("a move at 2×", fmt.Sprintf("%d attempts in %.1f s", attempts, took.Seconds()), "one attempt", errMove == nil && attempts == 1)
+	o.table.Target("a move at 2×", fmt.Sprintf("%d attempts in %.1f s", attempts, took.Seconds()),
+		"one attempt", errMove == nil && attempts == 1)
 	o.judgeRecovery(afterMove)
 	o.table.Notef("a stall at 0.8×", "%v", stallTime)
 	o.judgeRecovery(afterStall)

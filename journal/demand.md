@@ -13,3 +13,81 @@ A log of each window's state, twice a second beside `-overload-trace`, showed tw
 
 The model had neither stalls nor commits. `TestAnOverloadEndsThoughTheServiceKeepsStalling` now shows the first: with the old code, up to 319 requests are refused over 5 s after the overload.
 `TestASlowCommitDoesNotKeepAnOverloadOfWritesGoing` shows the second.
+
+## The design
+
+`fair/demand` tells an overload from a backlog for both the gateway's window and the app's lanes. It replaces three detectors: the window's own, and the lanes' `trend` and `slowdown`.
+An overload begins when requests have come faster than the best recent rate for half a second, and ends when they no longer do. Refusals prove nothing.
+
+| Change | What it gains by itself, in the model |
+|---|---|
+| An overload ends with its demand. | No refusal 5 s after it, against up to 319. |
+| CPU pressure counts only while answers fall behind. | A lag of a second on a crowded host has nobody refused. It was about half. |
+| A surge turns the window on at a delay of 50 ms, not 150. A client beside a flood is never refused. | No other client is refused in a flood's first seconds. |
+| A lane counts a request when it leaves the app, not when it enters. | The first 32 no longer pass for throughput, so a slow lock's first overload has a p99 under 1 s with all 24 seeds. |
+| The retry of a request that was left joins the backlog at once. | After a failover at 80%, waits are normal after 1 s, against 4. With a cold primary it is 3 to 5 s, against 7 to 8. **The p99 rises** from 3 s to 4.4, and from 5.3 to 8. |
+| A slow app's backlog waits at the gateway too. | A failover of 50 requests/s passes within 5 s with 13 seeds of 24, against 11 with only half of the change. |
+
+The three tests of a saturated node are back as they were in 0.4.0, with a refusal within one second, beside the newer ones.
+
+## On real processes
+
+A quiet machine of 32 cores ran five clusters at once, each on cores of its own, with one core for each node. It ran the commits before and after these in turn, three times each:
+from "demand: tell an overload from a backlog in one place" to "window: hold a slow app's backlog at the gateway too". A dash is over 5 s, or over 8 s for a failover.
+
+```sh
+make bench-overload BENCHFLAGS="-bench 'Overload$/quaystall/linearizable' -length 8s -overload-multiples 2,4 -overload-move=false"
+```
+
+| | Quaystall, `linearizable`: before | After | `session`: before | After | The slow app: before | After |
+|---|---|---|---|---|---|---|
+| Useful at 2×, % | 92, 78, 84 | 95, 78, 75 | 82, 80, 78 | **70, 74, 70** | 81, 83, 82 | 86, 81, 82 |
+| At 4× | 29, 36, 52 | 49, 42, 46 | 28, 37, 31 | 36, 46, 24 | 74, 88, 92 | **56, 50, 75** |
+| The first refusal at 2×, s | 1.0, 1.1, 1.0 | 0.5, 0.6, 0.3 | 1.0, 1.1, 1.1 | 0.4, 0.7, 0.5 | 0.7, 0.8, 0.9 | 0.6, 0.5, 0.5 |
+| Normal after 2×, s | 3, 3, 3 | 2, 3, 4 | 3, 3, 3 | –, 4, 4 | 4, 3, – | **–, –, –** |
+| After 4× | 5, 5, 4 | **4, –, –** | –, 4, 5 | **–, –, –** | –, –, 5 | –, –, – |
+| After a failover at 80% | –, –, – | –, –, – | 7, –, 8 | 5, 5, – | | |
+| With a third withheld at 50% | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | | |
+
+**Refusals began twice as soon, but recovery was worse,** though every model passed. The old code also recovered far better here than in [the runs that prompted this](speed-beside-0.4.0.md), where its capacity, and so its load, was 30% higher.
+Traces on a crowded machine then showed these causes, which the next commit addresses.
+
+- **Reads and writes that share an app took each other's queue for the app's own time.** Writes were too few to turn their window on, so reads lost their share. The reads' window then concluded that the app had become slower, and grew.
+  The time in the app went from 45 ms to 900. Now one kind's refusals make the other's window strict, and nothing is learned while a rise in demand explains the delay. `TestReadsAndWritesThatShareAnAppKeepItsQueueShort` shows it.
+- **Excusing 250 ms of a commit let writes take twice their share,** and a write costs several reads. It is now 120 ms.
+- **A lane made room for the offered rate,** retries included.
+- By reasoning, the last of an overload's retries could form a backlog, whose clients then left it. For 20 s after an overload, such a backlog is refused.
+
+With those changes, **one run on the crowded machine** gave the slow app 90 and 92% of a capacity taken as 360 requests/s, and normal waits after 2 and 5 s. Just before, it had given 85 and 61%, and no recovery.
+That run lacked the second and the last change. **Quaystall has not been timed on a quiet machine since,** so it is not known whether its recovery after four times the capacity meets the target.
+
+## What a refusal costs
+
+A profile of a node that was only a gateway, at 2.5 times the capacity on a crowded machine, in % of its core:
+
+| Sending | Receiving, twice | Parsing | The gateway's own steps | New connections, with their stacks and the collector |
+|---|---|---|---|---|
+| 4.4 | 3.1 | 2.2 | 2.3 | about 30 |
+
+On the quiet machine, the useful work that was lost comes to 60 to 75 µs for each refusal, where a request takes 340 µs of the primary's core. In the traces the app has 25 to 35% of that core at capacity, and 15 to 30% in an overload.
+
+**The roofline.** At four times a capacity C, these clients made 7.5 C attempts a second that were refused, or 2.5 C at each node. To keep 90%, a refusal may cost 1/25 of a request: 14 µs.
+The two system calls alone are three fifths of today's cost, or about 40 µs. So **about 70% is the most that a node of one core can keep while it answers each attempt,** and 85% at twice the capacity.
+Nothing was built for the 25 points that the rest might gain. Not to read a connection is cheaper only until its client leaves, and that costs several refusals.
+
+## Why a failover at 80% still does not pass
+
+A node that is only a gateway went from 30% of its core to 80% when 1,300 attempts a second were left there. So **an attempt that is left costs a gateway about as much as one that is served:** a new connection, a goroutine and its stack, and their end.
+The model had a quarter, at a third of the gateways. An outage of a second leaves a backlog whose retries take more than the spare fifth of the core, and it grows until it is refused.
+
+To refuse such a backlog after one second, and not four, is in "demand: try refusing a backlog that its own retries feed, for comparison". In one failover on a crowded machine, a looser form of it cut the attempts that were left from 2,500 a second to 200.
+But the refusals then took a tenth of the core, and waits were no better. It would also refuse the backlog of any app that is cold for a second, however large its machine. It is not kept.
+**What is needed is a cheaper connection, or another machine to take them.**
+
+## Wrong guesses, and what is left
+
+- **That the window could always be on,** as TCP's is. A burst to a distant primary would pay several round trips, and a crowd of long polls would be held up. It was not built.
+- **That a lane's limit had to be kept through sleep and moves.** The limit that hurt was one that had grown too high. It was not built.
+- **The code is not shorter.** Three detectors of 300 lines became one of about as many, which does more. The window's size and the lane's limit are still two controllers.
+- Four cores cannot hold three nodes and clients at four times their capacity: the clients were 1.8 s late.
+- Nodes of two cores, and the reopening app, were not timed.

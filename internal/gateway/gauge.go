@@ -22,7 +22,7 @@ const (
 	crowdedNode = 256
 	// One commit serves all the writes that wait for it, so fewer writes would not shorten it. Only what it takes beyond
 	// sharedCommit counts against them. It all counts against reads, which take the CPU that it needs.
-	sharedCommit = 250 * time.Millisecond
+	sharedCommit = 120 * time.Millisecond
 	// highPressure is that of a node whose processors are over nine tenths busy.
 	highPressure exchange.Pressure = 200
 )
@@ -37,6 +37,8 @@ type gauge struct {
 	reports rate.Sometimes
 	// starvedAt is when a refusal was last put down to this node, by [route.now].
 	starvedAt atomic.Int64
+	// anyRefusedAt is when any of the service's windows last refused a request.
+	anyRefusedAt atomic.Int64
 }
 
 // outcomeOf takes an attempt that has been answered. allowance is a wait that the request has asked for.

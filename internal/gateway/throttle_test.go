@@ -137,10 +137,61 @@ func TestASlowCommitDoesNotKeepAnOverloadOfWritesGoing(t *testing.T) {
 		c.offer(300, 4*time.Second)
 		c.set("a", failing(&exchange.Refused{Code: exchange.Overloaded}))
 		c.offer(300, 20*ms)
-		commitIn(240 * ms)
+		commitIn(190 * ms)
 		c.offer(300, 3*time.Second)
 		if sent, _, answered := c.offer(300, 3*time.Second); answered < sent {
 			t.Errorf("%d of %d were answered", answered, sent)
+		}
+	})
+}
+
+// Reads and writes queue for the same 16 workers inside the app, which so answers 400 a second. If each kind's window
+// took the other's queue for the app's own time, both would keep growing.
+func TestReadsAndWritesThatShareAnAppKeepItsQueueShort(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w, workers := newWorld(t), make(chan struct{}, 16)
+		lanes := map[bool]chan struct{}{false: make(chan struct{}, 96), true: make(chan struct{}, 96)}
+		var longest time.Duration
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			queued := time.Now()
+			select {
+			case lanes[req.Write] <- struct{}{}:
+				defer func() { <-lanes[req.Write] }()
+			case <-time.After(250 * ms):
+				return nil, &exchange.Refused{Code: exchange.Overloaded}
+			}
+			arrived := time.Now()
+			workers <- struct{}{}
+			<-time.After(40 * ms)
+			<-workers
+			answer, err := primaryAt("a", 1)(ctx, req)
+			answer.Timing.Queue, answer.Timing.App = arrived.Sub(queued), time.Since(arrived)
+			w.locked(func() { longest = max(longest, answer.Timing.App) })
+			return answer, err
+		})
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		offer := func(perSecond int, length time.Duration) {
+			for i := range perSecond * int(length/time.Second) {
+				method := http.MethodGet
+				if i%5 == 0 {
+					method = http.MethodPost
+				}
+				clients.Go(func() {
+					client, leave := context.WithTimeout(t.Context(), time.Duration(300+i%7*300)*ms)
+					defer leave()
+					w.do(request(method, "/", "").WithContext(client))
+				})
+				<-time.After(time.Second / time.Duration(perSecond))
+			}
+		}
+		offer(320, 4*time.Second)
+		offer(1200, 6*time.Second)
+		w.locked(func() { longest = 0 })
+		offer(1200, 3*time.Second)
+		clients.Wait()
+		if longest > 300*ms {
+			t.Errorf("a request was in the app for %v", longest)
 		}
 	})
 }

@@ -16,4 +16,4 @@ It stays within 128, and within what the app finishes in a second. Without those
 
 **Cost.** An app that is a second behind can have more writes running, for which a move waits. Nothing was measured on real hosts.
 
-**Tests.** `TestAnAppOnAStarvedMachineIsRefusedNothingThatItCouldServe`. The second row is an expected failure: `TestAnAppOnAVeryStarvedMachineIsRefusedNothingThatItCouldServe`.
+**Tests.** `TestAnAppOnAStarvedMachineIsRefusedNothingThatItCouldServe`. The second row was [fixed later](../demand.md): `TestAnAppOnAVeryStarvedMachineIsRefusedNothingThatItCouldServe`.

@@ -47,7 +47,7 @@ const (
 	leastDrain = 0.05
 	// One that has stood for leastStanding is an overload if it holds mostWork, and after longestStanding in any case.
 	leastStanding, mostWork, longestStanding = 2 * time.Second, MaxWait / 2, 3 * MaxWait
-	// For waryFor after an overload, leastStanding is enough.
+	// For waryFor after an overload, leastStanding is enough, and any standing if clients are leaving.
 	waryFor = 20 * time.Second
 	// Clients are impatient if one leaves for every answersPerLeaver, and not just a few do.
 	answersPerLeaver, leastLeavers = 20, 3
@@ -135,6 +135,14 @@ func (j *Judge) Offered() float64 { return j.offered }
 
 // Best returns about the highest rate at which the service has lately answered.
 func (j *Judge) Best() float64 { return j.best }
+
+// Owed returns the rate that the service should be given room for while it is slow. That is its best, once it has one.
+func (j *Judge) Owed() float64 {
+	if j.isProven || j.IsImpatient() {
+		return j.best
+	}
+	return max(j.best, j.offered)
+}
 
 // Update takes the length of the queue. Call it before each event.
 func (j *Judge) Update(now time.Duration, waiting int) {
@@ -226,8 +234,12 @@ func (j *Judge) endPeriod(now time.Duration, waiting int) {
 	isTooLong := float64(waiting) > max(j.present, j.best/2)*mostWork.Seconds()
 	isHarmful := isDeserted || isTooLong || now < j.waryUntil
 	isHopeless := j.standing >= leastStanding && isHarmful || j.standing >= longestStanding
-	if isHopeless && now >= j.excusedUntil {
+	switch {
+	case now < j.excusedUntil:
+	case isHopeless:
 		j.Overrule()
 		j.best = j.usual
+	case j.standing > 0 && now < j.waryUntil && c.isMany(c.left): // An overload's last retries would start a storm.
+		j.Overrule()
 	}
 }

@@ -76,8 +76,8 @@ type limit struct {
 	// without that, and inflation is the rest. It counts as delay only while there is other evidence of a queue, since
 	// it may as well come from a further quorum or a slow server that the app calls.
 	usualWork, inflation time.Duration
-	// Until backlogUntil, an outage's backlog explains any inflation.
-	backlogUntil time.Duration
+	// Until explainedUntil, an outage's backlog or a rise in demand explains the inflation.
+	explainedUntil time.Duration
 	// Until strictUntil, clients that have left or were refused are such evidence.
 	strictUntil time.Duration
 	// stuck is how many requests in flight the answers do not account for, such as polls that their clients will leave.
@@ -199,9 +199,9 @@ func (l *limit) learnUsualWork(work time.Duration, isCalm bool) {
 	switch {
 	case l.usualWork == 0:
 		l.usualWork = work
-	case work < l.usualWork, isSmallest && !isCalm && l.round.began >= l.backlogUntil: // No smaller window would shorten it.
+	case work < l.usualWork, isSmallest && !isCalm && l.round.began >= l.explainedUntil: // No smaller window would shorten it.
 		l.usualWork += (work - l.usualWork) / quickRounds
-	case isCalm:
+	case isCalm && l.round.began >= l.explainedUntil:
 		l.usualWork += (work - l.usualWork) / slowRounds
 	}
 }

@@ -44,6 +44,8 @@ const (
 	// The leeway is one part in leewayShare of the time for which the queue has stood beyond leewayAfter, up to these.
 	leewayShare, leewayAfter    = 4, time.Second
 	impatientLeeway, mostLeeway = 100 * time.Millisecond, 1500 * time.Millisecond
+	// A rise in demand does not explain why the service should answer less than explainedShare of its best.
+	explainedShare = 0.35
 	// The answers of a service's first seconds, until knownAfter, do not show that it is quick.
 	knownAfter = 2 * time.Second
 	// A window is lifted once it has not been needed for calmAfter, or nothing has shown an overload for silentAfter.
@@ -135,6 +137,10 @@ func (w *Window) Offered() float64 { return w.demand.Offered() }
 
 // IsRising reports whether requests have begun to come faster than the service is known to answer them.
 func (w *Window) IsRising() bool { return w.demand.IsRising() }
+
+// NoteOverloadBeside says that the service's requests of another kind are being refused. Those may share an app with
+// these, and would get none of it if these queued inside it unchecked.
+func (w *Window) NoteOverloadBeside(now time.Duration) { w.limit.strictUntil = now + strictFor }
 
 // Overrule declares an overload, without waiting for late answers to show it.
 func (w *Window) Overrule(now time.Duration) {
@@ -293,6 +299,11 @@ func (w *Window) advance(now time.Duration) {
 	if w.demand.IsWasteful() || w.IsOverloaded() {
 		w.limit.strictUntil = now + strictFor
 	}
+	// Once requests are refused, their retries look like a rise too.
+	isExplained := w.demand.IsRising() && !w.demand.IsTooHigh() || w.demand.IsSurging() && now < w.limit.explainedUntil
+	if isExplained && w.limit.rate >= explainedShare*w.demand.Best() {
+		w.limit.explainedUntil = now + strictFor
+	}
 	if w.Waiting() > 0 {
 		w.neededAt = now
 	}
@@ -317,7 +328,7 @@ func (w *Window) IsPilingUp(now time.Duration) bool {
 func (w *Window) ExpectBacklog(now time.Duration) {
 	w.turnOn(now)
 	w.demand.Excuse(now)
-	w.limit.strictUntil, w.limit.backlogUntil = now+strictFor, now+strictFor
+	w.limit.strictUntil, w.limit.explainedUntil = now+strictFor, now+strictFor
 }
 
 func (w *Window) hasRoom(now time.Duration, client string) bool {
@@ -361,7 +372,9 @@ func (w *Window) takesBacklog(now time.Duration, oldest *Request) bool {
 // service from working. It may be a delay that no smaller window would shorten.
 func (w *Window) leeway() time.Duration {
 	most := mostLeeway
-	if w.demand.IsImpatient() {
+	if w.demand.IsWasteful() {
+		most = 0
+	} else if w.demand.IsImpatient() {
 		most = impatientLeeway
 	}
 	return min(max(w.demand.Standing()-leewayAfter, 0)/leewayShare, most)

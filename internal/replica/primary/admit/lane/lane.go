@@ -236,7 +236,7 @@ func (c *Lane[T]) Finished(now time.Duration, t *Ticket[T]) {
 	waited := now - min(c.WaitingSince(), now)
 	isFarBehind := waited > slowdownTimeInApp || waited > 2*targetWait && now-c.emptyAt > slowdownTimeInApp
 	if isFarBehind && c.isSlowdown() {
-		c.limit.makeRoomFor(max(c.demand.Best(), c.demand.Offered()))
+		c.limit.makeRoomFor(c.demand.Owed())
 	}
 }
 
