@@ -47,9 +47,6 @@ const (
 	leastDrain = 0.05
 	// One that has stood for leastStanding is an overload if it holds mostWork, and after longestStanding in any case.
 	leastStanding, mostWork, longestStanding = 2 * time.Second, MaxWait / 2, 3 * MaxWait
-	// An attempt that is left can cost a gateway as much as one that is served, and a refusal far less. So no excuse
-	// holds once the queue has grown fast for stormAfter, with stormy times as many leaving as are answered.
-	stormAfter, stormy = time.Second, 1.5
 	// For waryFor after an overload, leastStanding is enough, and any standing if clients are leaving.
 	waryFor = 20 * time.Second
 	// Clients are impatient if one leaves for every answersPerLeaver, and not just a few do.
@@ -69,8 +66,8 @@ type Judge struct {
 	offered, present, usual, best float64
 	// risen is for how long requests have lately come faster than the best rate, and behind than their answers.
 	risen, behind time.Duration
-	// standing is for how long the queue has lately not been shrinking, and storming how long its retries have fed it.
-	standing, storming      time.Duration
+	// standing is for how long the queue has lately not been shrinking.
+	standing                time.Duration
 	excusedUntil, waryUntil time.Duration
 	// isProven is set once the service has warmed up and caught up. Until then its best rate says little.
 	isProven bool
@@ -237,15 +234,7 @@ func (j *Judge) endPeriod(now time.Duration, waiting int) {
 	isTooLong := float64(waiting) > max(j.present, j.best/2)*mostWork.Seconds()
 	isHarmful := isDeserted || isTooLong || now < j.waryUntil
 	isHopeless := j.standing >= leastStanding && isHarmful || j.standing >= longestStanding
-	isGrowingFast := c.answered > 0 && 2*(waiting-j.lastWaiting) > c.answered
-	isStorm := isGrowingFast && c.left >= 2*leastAnswers && float64(c.left) > stormy*float64(c.answered)
-	j.storming += period
-	if !isStorm || j.isTooHigh {
-		j.storming = 0
-	}
 	switch {
-	case j.storming >= stormAfter:
-		j.Overrule()
 	case now < j.excusedUntil:
 	case isHopeless:
 		j.Overrule()

@@ -3,7 +3,6 @@ package window
 // This file is a model of gateways, a primary with its own admission, and clients that retry, in virtual time.
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -21,8 +20,6 @@ type service struct {
 	// cpu is what a request takes of it. At the primary's own gateway, an attempt that its client leaves takes a
 	// quarter of that, and a refusal 1/50.
 	cpu time.Duration
-	// leaving, if set, is what such an attempt takes instead.
-	leaving time.Duration
 	// The app has some workers, each of which takes work for a request.
 	workers int
 	work    time.Duration
@@ -179,7 +176,7 @@ func (m *model) abandon(a *attempt) {
 		return
 	}
 	a.isOver = true
-	m.charge(a, cmp.Or(m.leaving, m.cpu/4))
+	m.charge(a, m.cpu/4)
 	m.retry(a.job, m.backoff(a.job))
 	a.gateway.NoteLeaver(m.Now, a.hash)
 	if a.gateway.Cancel(a.request) {

@@ -132,25 +132,6 @@ func TestTheRetriesOfABacklogDoNotPassForNewRequests(t *testing.T) {
 	}
 }
 
-// On real nodes, an attempt that is left costs about as much as one that is served. The backlog then only grows.
-func TestABacklogThatItsOwnRetriesFeedIsSoonRefused(t *testing.T) {
-	t.Parallel()
-	for seed := range *seeds {
-		m := newModel(service{cpu: ms, leaving: ms, workers: 8, work: ms, trips: []time.Duration{0, 20 * ms}}, seed)
-		m.isImpatient, m.staysHome = true, true
-		m.offer(0.8, 8*time.Second)
-		m.failOver(time.Second)
-		m.stall = 25 * ms // The new primary begins cold.
-		fault := m.offer(0.8, 3500*ms)
-		refused := len(m.refusedAfter)
-		m.stall = 0
-		m.offer(0.8, 3*time.Second)
-		if useful := m.usefulShare(fault+4*time.Second, m.Now); refused == 0 || useful < 0.9 {
-			t.Errorf("seed %d: %d are refused at first, and then %.0f%% is useful", seed, refused, 100*useful)
-		}
-	}
-}
-
 func TestAHostThatWithholdsAThirdGetsNobodyRefused(t *testing.T) {
 	forEachModel(t, func(t *testing.T, m *model) {
 		m.offer(0.5, 10*time.Second)
