@@ -196,12 +196,13 @@ func (l *limit) endRound(now time.Duration, isCalm bool) {
 func (l *limit) learnUsualWork(work time.Duration, isCalm bool) {
 	// At the least rate the window shrinks no further. Unless CPU is short, it is the app that has become slower.
 	isSmallest := l.round.inFlight <= fewRequests*l.round.answers || l.rate < l.leastRate && !l.round.isUnderPressure
+	mayRise := l.round.began >= l.explainedUntil
 	switch {
 	case l.usualWork == 0:
 		l.usualWork = work
-	case work < l.usualWork, isSmallest && !isCalm && l.round.began >= l.explainedUntil: // No smaller window would shorten it.
+	case work < l.usualWork, isSmallest && !isCalm && mayRise: // No smaller window would shorten it.
 		l.usualWork += (work - l.usualWork) / quickRounds
-	case isCalm && l.round.began >= l.explainedUntil:
+	case isCalm && mayRise:
 		l.usualWork += (work - l.usualWork) / slowRounds
 	}
 }

@@ -321,7 +321,8 @@ func (w *Window) IsPilingUp(now time.Duration) bool {
 	silence := now - w.limit.answeredAt
 	isKnownToBeQuick := w.limit.answeredAt >= knownAfter && w.limit.ownTime < longDelay
 	isMuchWork := w.inFlight >= manyRequests/8 && time.Duration(w.inFlight)*w.limit.usualWork >= longDelay
-	return !w.isOn && (w.inFlight >= manyRequests || isMuchWork) && isKnownToBeQuick && longDelay < silence && silence < silentAfter
+	hasJustStopped := longDelay < silence && silence < silentAfter
+	return !w.isOn && (w.inFlight >= manyRequests || isMuchWork) && isKnownToBeQuick && hasJustStopped
 }
 
 // ExpectBacklog turns the window on, so that the requests of an outage do not all reach the next primary at once.
