@@ -22,7 +22,7 @@ Times there are two or three times those of a quiet machine, and only shares, co
 
 **Direct loads.** From Linux 6.17, which the log needs anyway, `bpf_rdonly_cast` lets a program load from any address, and the verifier makes it no call at all.
 That replaced some twenty calls of a helper for each write, and the excerpts that had kept their number down. The log's reader also stored its position, and loaded the program's, at each record.
-Both are lines of memory that the app's next write needs. It now does so once in 128 KiB.
+Both are lines of memory that the app's next write needs. It now does so once in 128 KiB. `BenchmarkWriteOfAPage`, beside other nodes' programs, went from 7.0, 8.0 and 7.6 µs to 6.0, 6.5 and 7.0, in turn.
 
 **The truncation waited for the node to read the whole checkpoint out of the log,** since the view had to take the two in order. But it truncates the file to the size that it has.
 The kernel holds the file's lock during the request, so the node can read that size from the inode, and answer. Only the times change, and every cut compares those with the kernel's anyway (`capture/touches.go`).
@@ -72,6 +72,20 @@ a live reader needs the mapped index as it was then, and `health`'s word, and bo
 More cuts buy 0.3 ms for 39% more of them, which the limit on bytes does not allow at `linearizable`.
 
 The kept rule also lets a usual cut follow 0.5 ms after the last, where it was 1.5, if no write is running. A prompt cut had often been followed at once by a quiet one.
+
+**Nearer to the app's limit the gate matters more,** as it would on a noisy host. With over four writes in the app no cut is prompt, and the gate then shut after only 1 ms, so the app stood idle for cut after cut.
+It now stays open for 3 ms.
+
+| In the model: p50, p99 | 1 ms | **3 ms (kept)** | 6 ms |
+|---|---|---|---|
+| 1,200 writes a second | 4.13, 11.5 | 4.09, 11.4 | 4.07, 11.6 |
+| 1,700 | 5.81, 15.1 | 5.08, 14.8 | 5.02, 16.0 |
+| 2,200 | 11.1, 24.7 | 9.8, 23.6 | 9.6, 22.1 |
+
+To let a prompt cut list eight writes gains as much at 1,700, and leaves more in doubt.
+
+**Real failovers.** `make bench-doubts BENCHFLAGS='-failovers 8 -peak-writes 400 -peak-reads 100'` left 2, 0, 0, 0, 0, 1, 0, 0 writes in doubt before this page's changes, and 0, 0, 1, 0, 0, 4, 0, 1 with all but the last rule.
+That is one run of each, and too few to tell them apart. Both passed the checker and `verify`.
 
 ## Bursts and doubts
 

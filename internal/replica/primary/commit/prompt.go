@@ -24,6 +24,8 @@ const (
 	// Between two usual cuts the gate is open for at least minOpenTime, or for busyOpenTime while writes queue for the
 	// app or cuts for the encoder. A backlog that lasts makes that longer with each cut, up to busyInterval.
 	minOpenTime, busyOpenTime = time.Millisecond, 4 * time.Millisecond
+	// Each usual cut leaves the app idle for a moment, which it can least afford while writes crowd in it.
+	crowdOpenTime = 3 * time.Millisecond
 	// While responses leave with prompt cuts it is open for promptOpenTime, or for liveOpenTime with live readers.
 	promptOpenTime, liveOpenTime = 10 * time.Millisecond, 3 * time.Millisecond
 	// Those get their cut after idleOpenTime already, at any moment when no write is running, since that holds none up.
@@ -106,6 +108,8 @@ func (p *Pipeline) openTime() time.Duration {
 	switch {
 	case p.isBusy():
 		least = min(busyOpenTime*time.Duration(1+p.backlogCuts), busyInterval)
+	case p.wouldListMany():
+		least = crowdOpenTime
 	case !p.respondsPromptly():
 	case p.hasLiveReaders && len(p.writing) == 0:
 		return max(idleOpenTime, p.slack())

@@ -126,14 +126,16 @@ func TestNoResponseIsWorthACutThatWouldLeaveManyWritesInDoubt(t *testing.T) {
 		absent f   -> run f
 		write g    -> look up g
 		absent g   -> run g
-		finish b   -> record b`
+		finish b`
 	const listed = "record d as running, record e as running, record f as running, record g as running"
 	play(t, afterASlowCommit+crowd+`
-		finish c   -> record c
-		wait 500us -> `+listed+`, seal promptly`)
+		finish c
+		wait 500us -> record b, record c, `+listed+`, seal promptly`)
 
 	// Writes that are in doubt already do not count.
 	play(t, afterASlowCommit+crowd+`
+		wait 900us
+		wait 100us -> record b
 		wait 300ms -> record c as running, `+listed+`, seal
 		sealed
 		commit     -> release b
