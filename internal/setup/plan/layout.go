@@ -73,6 +73,7 @@ func (s *State) FilesFor(m Machine) Files {
 // firstFiles replaces whatever an earlier run has left of them, since the machine's part may have changed.
 func (s *State) firstFiles(m Machine) Files {
 	files, flags := Files{Node: m.Files.Node}, slices.Clone(facingClients)
+	variables := m.Files.Node.StoreVariables()
 	if i := slices.IndexFunc(s.Machines, Machine.IsMember); i >= 0 {
 		model := s.Machines[i].Files
 		flags = slices.DeleteFunc(model.Node.Flags(), func(f Flag) bool { return !slices.Contains(clusterWide, f.Name) })
@@ -81,7 +82,7 @@ func (s *State) firstFiles(m Machine) Files {
 				flags[j].Value = flag.Value[max(0, strings.LastIndex(flag.Value, ":")):]
 			}
 		}
-		files.Node, files.Roots = files.Node.withStoreVariables(model.Node.StoreVariables()), model.Roots
+		variables, files.Roots = model.Node.StoreVariables(), model.Roots
 	}
 	files.Catalog = s.firstCatalog(m)
 	if _, hasACME := lookUp(flags, "acme"); hasACME && files.Catalog != "" {
@@ -89,7 +90,9 @@ func (s *State) firstFiles(m Machine) Files {
 	}
 	flags = append(flags, Flag{"public-ip", m.Address.String()})
 	replaced := slices.Concat(clusterWide, []string{"dns", "public-ip"})
-	files.Node = files.Node.replaceFlags(replaced, flags...)
+	// The variables come last, wherever they stood, so that the same wish always gives the same text.
+	files.Node = files.Node.without(IsStoreVariable).replaceFlags(replaced, flags...).withFlags(s.Wish.Flags...)
+	files.Node = files.Node.withStoreVariables(variables)
 	return files
 }
 

@@ -114,6 +114,12 @@ func (w *world) run(wish Wish) error {
 			return err
 		}
 		s.Took(step)
+		if step.Action == Install {
+			for _, i := range step.Machines {
+				s.Machines[i].Found = w.machines[i].Found
+				w.require(s.isInstalled(s.Machines[i]), "one installation leaves %q", s.Machines[i].Files.Node)
+			}
+		}
 	}
 	w.t.Fatal("the run does not end")
 	return nil
@@ -279,7 +285,9 @@ func (w *world) create(wish Wish) {
 	w.checkDone(wish)
 }
 
-func firstWish() Wish { return Wish{Program: release(5), Domain: "apps.example"} }
+func firstWish() Wish {
+	return Wish{Program: release(5), Domain: "apps.example", Variables: map[string]string{"AWS_REGION": "north"}}
+}
 
 // changes are what an operator may do to a cluster between runs.
 var changes = map[string]func(*world, *Wish){
