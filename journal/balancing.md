@@ -46,6 +46,8 @@ No primary had moved. The neighbour had passed all the backups on to the idle si
 - **A saturated machine called itself 50% busy, and shed one primary in a minute.** Instances' containers were metered under their service's name, so their CPU left the account when the directory fell asleep.
   The first guess was other programs' load. It was wrong, but the fix for it stayed: capacity is now what other programs and the host leave, and at least half.
 - **Each small move took 3.5 s,** of which 3 s were a wait on the target's report from before its copy. It is now asked again after half a second.
+- **The toll made planners buy copies.** On four saturated nodes, 16 of 24 markets got a third copy, most at one node, because their backups' tolls made a failover look dear. Each copy also barred shedding for ten minutes.
+  A toll now only ever lowers a step's gain.
 - **A sleeping service started its app when it moved to its witness,** which the move's own messages had woken.
 - **Nodes can share a machine.** In a dev cluster a busy node would shed to neighbours on the same cores, by chance of timing. Nodes now compare their kernel, processors and filesystem, and what they share has no price.
 - **A service that is nearly all of a node's load** gains only noise by moving, and the main job is one. From 80% of its node's services it stays, and pays no toll.

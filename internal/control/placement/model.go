@@ -27,7 +27,7 @@ func newModel(s *survey, rates []Demand) *model {
 	m := &model{network: s.Network, rates: rates, total: sum(rates), primary: make([]float64, len(rates)), pin: s.pin}
 	m.weakReads = s.WeakReads
 	for site := range m.primary {
-		m.primary[site] = m.primaryAt(site, s.commit[site]) + m.total.trips()*(s.handicap(site)+s.toll(site))
+		m.primary[site] = m.primaryAt(site, s.commit[site]) + m.total.trips()*(s.handicap(site)+s.vacancyToll(site))
 	}
 	return m
 }
@@ -41,9 +41,10 @@ func (s *survey) handicap(site int) float64 {
 	return (limp.PrimaryDelay(n.Health.Forecast) - limp.PrimaryDelay(own)).Seconds()
 }
 
-// toll is [Node.Toll] in seconds, for the node that would be a site's primary.
-func (s *survey) toll(site int) float64 {
-	if n := cmp.Or(s.holder[site], s.vacancy[site]); n != nil {
+// vacancyToll is [Node.Toll] in seconds, at a site that has no copy. A toll may spare a copy or a move, but is never
+// the reason for one: it is for the crowded node to choose what leaves.
+func (s *survey) vacancyToll(site int) float64 {
+	if n := s.vacancy[site]; n != nil && s.holder[site] == nil {
 		return n.Toll.Seconds()
 	}
 	return 0
@@ -75,7 +76,7 @@ func (m *model) forMove(s *survey) *model {
 		if site != s.primary && s.holder[site].Health.Ails() { // or the primary would go there only to flee
 			added = delay(site)
 		}
-		now.primary[site] = m.primaryAt(site, s.commitNow[site]) + m.total.trips()*(added+s.toll(site))
+		now.primary[site] = m.primaryAt(site, s.commitNow[site]) + m.total.trips()*(added+s.holder[site].Toll.Seconds())
 	}
 	return &now
 }

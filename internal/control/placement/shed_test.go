@@ -42,3 +42,13 @@ func TestAfterARepairOnlyACopyMustWait(t *testing.T) {
 		}
 	}
 }
+
+// Planners that each fled a crowded backup would all make a copy at the same node.
+func TestATollIsNoReasonForACopy(t *testing.T) {
+	w, demand := newWorld(t, "a1", "a2"), map[id.Site]placement.Demand{"a1": {Writes: 200}}
+	w.Network = placement.NewNetwork([]id.Site{"a1", "a2", "b1"}, func(_, _ id.Site) time.Duration {
+		return time.Millisecond
+	})
+	w.node("a2").Toll = 60 * time.Millisecond
+	w.expect(demand, "", "")
+}
