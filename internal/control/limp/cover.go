@@ -82,3 +82,10 @@ func (c *Cover) Granted(now, askedAt time.Duration, by id.Node) {
 		c.by, c.coveredUntil = by, askedAt+CoverLasts
 	}
 }
+
+// Refused takes in that a neighbour has not granted a plea. It may be draining, so any cover of its own ends at once.
+func (c *Cover) Refused(now time.Duration, by id.Node) {
+	if c.by == by {
+		c.coveredUntil = min(c.coveredUntil, now)
+	}
+}

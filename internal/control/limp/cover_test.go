@@ -111,3 +111,14 @@ func TestClientsPassOnlyForAClearGainAndDoNotGoToAndFro(t *testing.T) {
 		}
 	}
 }
+
+func TestACoverEndsAsSoonAsItsRenewalIsRefused(t *testing.T) {
+	var c Cover
+	c.Granted(time.Minute, time.Minute, "b")
+	for _, from := range []id.Node{"c", "b"} {
+		c.Refused(time.Minute, from)
+		if _, isCovered := c.By(time.Minute); isCovered != (from == "c") {
+			t.Errorf("after %s has refused, that the node is covered is %t", from, isCovered)
+		}
+	}
+}

@@ -110,10 +110,16 @@ func (c *Cover) plead(ctx context.Context) {
 		if !mayAsk {
 			continue
 		}
-		if granted, err := peer.CallJSON[bool](ctx, mesh, n.Name, coverMethod, plea); err == nil && granted {
-			c.mu.Lock()
+		granted, err := peer.CallJSON[bool](ctx, mesh, n.Name, coverMethod, plea)
+		granted = granted && err == nil
+		c.mu.Lock()
+		if granted {
 			c.cover.Granted(time.Since(c.began), askedAt, n.Name)
-			c.mu.Unlock()
+		} else {
+			c.cover.Refused(time.Since(c.began), n.Name)
+		}
+		c.mu.Unlock()
+		if granted {
 			return
 		}
 	}
