@@ -23,11 +23,11 @@ No command waits for a doze, none needs a thaw, and no barrier follows one. The 
 
 | | |
 |---|---|
-| It is not frozen | An idle process costs almost nothing, and its clocks do not jump. The node instead bounds all dozers' timers to 2% of its processors. |
+| It is not frozen | An idle process costs almost nothing, and its clocks do not jump. The node instead bounds all dozers' timers to 2% of its processors, from half a minute after each start. |
 | A node keeps | Those that are worth most: the start's length, times the service's wakes, over its idle time, for the largest part that it takes of memory, CPU or places. They fit a quarter of the memory while another quarter is free, 48 for each processor, and an eighth of the descriptors. |
 | Their starts | Go one at a time, and faster only while processors are idle. One that would be stopped at once is not begun. |
 | It ends | After 12 hours, or if the app calls out, exits, or writes over 32 MiB. If that happens in its first minute, that release is not tried again at that node. |
-| A tenant's app | Is not charged for, lives on [the loan](early-start.md) that early starts have, and gives way at three quarters of a share of memory, or half of one of processes. |
+| A tenant's app | Is charged for its CPU, or a doze would be free computing, but not for its memory. It lives on [the loan](early-start.md) that early starts have, and gives way at three quarters of a share of memory, or half of one of processes. |
 | An instance | Dozes once it has been woken, since most are used only once. |
 | `sleep` under 10 s | Has no doze. Such a spec wants to be rid of the app. |
 

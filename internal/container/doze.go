@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Doze is [Container.RunEarly], but what the app uses is sampled only if [Container.Rouse] follows.
+// Doze is [Container.RunEarly], but the app's memory is not sampled until [Container.Rouse].
 func (c *Container) Doze() error {
 	c.dozes.Store(true)
 	return c.RunEarly()

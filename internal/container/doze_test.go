@@ -15,17 +15,16 @@ func (s street) doze(config Config) *Container {
 	return c
 }
 
-func TestADozingAppIsChargedForOnlyIfItIsRoused(t *testing.T) {
+func TestADozingAppIsChargedForItsCPUAndNotForItsMemory(t *testing.T) {
 	s := newStreet(t, func(*Runtime) {})
-	dropped, roused := s.doze(holder("alice", 1)), s.doze(holder("bob", 1))
-	check(t, dropped.Close())
-	if samples := s.Sample(); len(samples) > 0 {
-		t.Errorf("the samples are %v", samples)
+	c := s.doze(holder("alice", 1))
+	if samples := s.Sample(); len(samples) != 1 || samples[0].CPU == 0 || samples[0].MemoryBytes != 0 {
+		t.Errorf("as it dozes, the samples are %v", samples)
 	}
-	check(t, roused.Restless())
-	roused.Rouse()
-	if samples := s.Sample(); len(samples) != 1 || samples[0].Tenant != "bob" || samples[0].CPU == 0 {
-		t.Errorf("the samples are %v", samples)
+	check(t, c.Restless())
+	c.Rouse()
+	if samples := s.Sample(); len(samples) != 1 || samples[0].MemoryBytes == 0 {
+		t.Errorf("once it is roused, the samples are %v", samples)
 	}
 }
 

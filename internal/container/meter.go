@@ -13,7 +13,7 @@ type Sample struct {
 	Name, Tenant string
 	// CPU is the time that it has used since it was last sampled.
 	CPU time.Duration
-	// MemoryBytes is what it holds now, without cached files.
+	// MemoryBytes is what it holds now, without cached files. One that dozes has only borrowed it, and counts none.
 	MemoryBytes int64
 }
 
@@ -35,9 +35,6 @@ func (c *Container) takeCPU() time.Duration {
 
 // closing must be called before a container's control group is removed.
 func (m *meter) closing(c *Container) {
-	if c.dozes.Load() {
-		return
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.unsampled == nil {
@@ -46,19 +43,20 @@ func (m *meter) closing(c *Container) {
 	m.unsampled[Sample{Name: c.meteredName(), Tenant: c.config.Tenant}] += c.takeCPU()
 }
 
-// Sample describes every app that is running, or has closed since the last call, unless it dozes.
+// Sample describes every app that is running, or has closed since the last call.
 func (rt *Runtime) Sample() (samples []Sample) {
 	rt.mu.Lock()
 	running := slices.Collect(maps.Keys(rt.containers))
 	rt.mu.Unlock()
 	for _, c := range running {
-		if c.dozes.Load() {
-			continue
-		}
 		rt.meter.mu.Lock()
 		used := c.takeCPU()
 		rt.meter.mu.Unlock()
-		samples = append(samples, Sample{c.meteredName(), c.config.Tenant, used, c.cgroup.HeldBytes()})
+		sample := Sample{Name: c.meteredName(), Tenant: c.config.Tenant, CPU: used}
+		if !c.dozes.Load() {
+			sample.MemoryBytes = c.cgroup.HeldBytes()
+		}
+		samples = append(samples, sample)
 	}
 	rt.meter.mu.Lock()
 	defer rt.meter.mu.Unlock()

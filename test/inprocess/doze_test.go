@@ -148,3 +148,21 @@ func TestAScheduleRousesADozingApp(t *testing.T) {
 		c.awaitDoze()
 	})
 }
+
+func TestADozerMayWarmUpButNotKeepBusy(t *testing.T) {
+	t.Parallel()
+	for busyFor, dozesOn := range map[string]bool{"20s": true, "1h": false} {
+		t.Run(busyFor, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, declared := newCluster(t, 1, 3), specWith(sleepToDoze, "")
+				declared.Env = map[string]string{busyEnv: busyFor}
+				c.create(declared)
+				c.awaitDoze()
+				time.Sleep(2 * time.Minute)
+				if s := testkit.Must(c.machines[0].operator.Status(t.Context(), serviceName)); s.Dozing != dozesOn {
+					t.Errorf("it dozes: %t", s.Dozing)
+				}
+			})
+		})
+	}
+}

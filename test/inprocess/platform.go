@@ -153,6 +153,8 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 		started.findGate = launcher.FindGate
 	}
 	started.dozes.Store(launcher.Dozes)
+	started.began = time.Now()
+	started.busyFor, _ = time.ParseDuration(launcher.Spec.Env[busyEnv])
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -251,6 +253,8 @@ type process struct {
 	lostSaves *atomic.Int32
 
 	dozes, hasCalledOut atomic.Bool
+	began               time.Time
+	busyFor             time.Duration
 
 	broken  bool
 	steady  bool
@@ -559,11 +563,16 @@ func (*process) CheckHTTP2(context.Context, int) error { return app.ErrNoHTTP2 }
 // greetingEnv holds a line that the app prints as it starts.
 const greetingEnv = "GREETING"
 
+// busyEnv is for how long from its start the app keeps manyCPUs busy.
+const busyEnv, manyCPUs = "BUSY", 100
+
 // dozerBytes is the memory that an app holds.
 const dozerBytes = 100 << 20
 
 // Footprint implements [leader.DozingApp].
-func (*process) Footprint() container.Footprint { return container.Footprint{HeldBytes: dozerBytes} }
+func (p *process) Footprint() container.Footprint {
+	return container.Footprint{HeldBytes: dozerBytes, CPU: min(time.Since(p.began), p.busyFor) * manyCPUs}
+}
 
 // Rouse implements [leader.DozingApp].
 func (p *process) Rouse() { p.dozes.Store(false) }

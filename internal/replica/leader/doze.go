@@ -24,6 +24,9 @@ const (
 	dozerOverheadBytes = 4 << 20
 	// maxDozerWrittenBytes bounds what the first response after a doze must wait for, and what is on one disk alone.
 	maxDozerWrittenBytes = 32 << 20
+	// Its use of the processors is averaged over cpuSpan. The first span does not count, since a runtime may still
+	// be compiling then.
+	cpuSpan = 30 * time.Second
 	// A dozer is weighed after each weighingInterval. If it fails within earlyFailure, so would the next.
 	weighingInterval, earlyFailure = 5 * time.Second, time.Minute
 )
@@ -64,6 +67,19 @@ type dozer struct {
 	weighedAt time.Duration
 	footprint container.Footprint
 	cpus      float64
+	// The present span is the spans-th since the start's end. It began at spanAt, when the app had used spanCPU.
+	spans           int
+	spanAt, spanCPU time.Duration
+}
+
+func (d *dozer) noteCPU(now time.Duration) {
+	if d.spans > 0 && now < d.spanAt+cpuSpan {
+		return
+	}
+	if d.spans > 1 {
+		d.cpus = (d.footprint.CPU - d.spanCPU).Seconds() / (now - d.spanAt).Seconds()
+	}
+	d.spans, d.spanAt, d.spanCPU = d.spans+1, now, d.footprint.CPU
 }
 
 // WaitHealthy first waits for the start that is under way, or over.
@@ -206,13 +222,9 @@ func (l *Leader) WeighDozer() (_ lifecycle.Dozer, dozes bool) {
 	}
 	now, hasStarted := l.cfg.Clock(), notify.Closed(d.started)
 	if !hasStarted || now >= d.weighedAt+weighingInterval {
-		before := d.footprint
-		d.footprint = d.Footprint()
-		if d.weighedAt != 0 { // What the start has used is no sign of what is to come.
-			d.cpus = (d.footprint.CPU - before.CPU).Seconds() / max(now-d.weighedAt, time.Second).Seconds()
-		}
+		d.footprint, d.weighedAt = d.Footprint(), now
 		if hasStarted {
-			d.weighedAt = now
+			d.noteCPU(now)
 		}
 		l.cfg.Memory.doze.heldBytes.Store(d.footprint.HeldBytes)
 	}

@@ -65,7 +65,7 @@ func (m *Member) takeDozeTurn(ctx context.Context, d lifecycle.Dozer) (leave fun
 	}
 	endTurn := sync.OnceFunc(n.dozers.turns.Enter(ctx, func() int64 { return int64(d.Start) }))
 	m.yieldToStarts(ctx)
-	lapse := time.AfterFunc(longestWakeTurn, endTurn) // A start that hangs holds up no other.
+	lapse := time.AfterFunc(max(longestWakeTurn, 2*d.Start), endTurn) // A start that hangs holds up no other.
 	return func() { lapse.Stop(); endTurn() }, admits()
 }
 
