@@ -20,7 +20,7 @@ A wake alone takes about 100 ms, nearly all of it CPU. In a storm of 150 (`perf 
 
 That first process takes 16 ms to initialize 332 of the program's packages, and then makes about 2,500 system calls for 46 mounts. No part stands out.
 The guess that its first collection was half of the 16 ms was wrong: `GOGC=off` saves 0.5. Go initializes packages in the order of their names, so `entrance` cannot come any sooner.
-**Starts were not made cheaper.** That needs a small program of its own in place of libcontainer's. [Dozing](dozing.md) avoids them instead, where a spec asks for it.
+Starts were made [only a little cheaper](#the-cpu-of-a-wake-and-of-a-nodes-start). [Dozing](dozing.md) avoids them instead.
 
 So the floor for a storm is the wakes' CPU divided by the idle cores. What can be won is that nobody else waits behind them.
 
@@ -98,4 +98,56 @@ A review found two causes, of which the first hid the second.
 | And held requests rest, and no wait passes 10 s | 6.8; 13.6 s | 97 ms | 12; 153 ms | 146 ms |
 | And twice the floor | 4.9; 9.7 s | 79 ms | 10; 103 ms | 98 ms |
 
-**Wakes on a busy machine are still slower than at 0.4.0,** which took the processors from its neighbours. The profile is now flat. The pacer counts work of a low priority as busy, and could take that time too.
+Wakes still seemed slower than at 0.4.0, but see below. The profile is now flat. The pacer counts work of a low priority as busy, and could take that time too.
+
+## The comparison was unfair
+
+0.4.0 seemed to wake an app for 103 ms of four cores' time, of which its nodes alone took 77. That left too little for a container and an app.
+**Its containers were not on those cores.** Libcontainer resets a process's affinity, and only this release keeps containers to their node's. So under `taskset`, 0.4.0 had the rest of the machine too, in every table above.
+`-cores 4` confines both.
+
+`-storm-nodes 3 -storm-services 400 -storm-rate 50 -storm-seeds 1 -storm-phases wake`, under `taskset` on four cores, at a load average of about 150 from other work. One run each, so these are rough.
+
+| | 200 wakes: median; worst | The nodes' CPU for each | The others: median; p99 | Their p99 rises |
+|---|---|---|---|---|
+| 0.4.0, as measured before | 2.9; 5.1 s | 77 ms | 48; 677 ms | 20 times |
+| 0.4.0, with `-cores 4` | 4.9; 9.4 s | 87 ms | 42; 534 ms | 20 times |
+| Now, with `-cores 4 -storm-sleep 9s`, so that none dozes | 4.4; 9.5 s | 78 ms | 11; 88 ms | 3.9 times |
+| Now, with `-cores 4`, and apps that doze | **0.8; 2.4 s** | 26 ms | 52; 223 ms | 6.1 times |
+
+The target of 2 times is **missed** in both. The others of a dozing storm wait longer, but for a quarter of the time.
+Wakes of dozing apps were at first not paced. With 300 on six nodes, the others' p99 was then 3.2 s. Such a wake now keeps a turn until its first commit, or for 100 ms, and on a full machine that limit is what ends most turns.
+
+## The CPU of a wake, and of a node's start
+
+From `perf record` on the four cores, in storms with no dozing. A wake took 125 to 165 ms of them, as the machine's other load varied.
+
+| | Before | After |
+|---|---|---|
+| The container's first process | 31.5% | 24.5% |
+| Of that: Go's initialization of 334 packages, and its collector | 15% | 8% |
+| Of that: libcontainer's mounts and the rest of its work | 11% | 12% |
+| The node making the container | 7% | 7% |
+| Probing its port | 3% | not measured since |
+| The rest of the nodes' work, in which nothing is over 5% | 29% | 35% |
+| The app | 13% | 14% |
+
+| Change | By itself |
+|---|---|
+| The first process runs on one thread (`container/entrance/threads.go`) | 17 to 10 ms of CPU until libcontainer begins. On busy cores that took 96 ms and now 11, since the collector had waited for every thread. `GOGC=off` gained nothing. |
+| A start in a crowd is first probed after 16 ms, and not 2 | At most the 3% above |
+| A copy that was only suspended is scrubbed after 15 s, and not at once | 1% of a storm, and 2.6% of one among dozers |
+| The pacers share their readings of the processors | Under 1% |
+
+Even a container that cost nothing would make a wake only 1.5 times cheaper. So we did not write a first process of our own, which would have to repeat libcontainer's care with a hostile image's links.
+
+A node's start took about 370 ms of CPU before it dialled a peer, with 600 services.
+
+| | | Now |
+|---|---|---|
+| The kernel's programs that watch for killings, mostly zeroing a table of 32 MB | 200 ms | Beside the rest. Only the first container waits. |
+| The catalog's cache | 90 ms, or 150 µs a service | On all processors |
+| Decoding all of the kernel's BTF, beside that | 145 ms, and again for the write log | 48 ms: the library's next version decodes only what is looked up |
+
+With 400 services on three nodes, first answers after a restart of all took a median of 2.3 s, against 2.8 s for 0.4.0 with its unconfined containers.
+With 600 on six nodes they took 11 s, in a run in which the whole machine stood still for seconds, at a load average of 234. **So the target of 3 s is shown only at the small size.**
