@@ -50,7 +50,8 @@ Nor does a service that has slept through a failover or its node's restart, unti
 | The first write | 111; 136 ms | 16.5; 31 ms |
 | The idle node, of a core | 5.0% | 8.2% |
 
-The target of 10 ms is met for a read, which now needs a commit too.
+The target of 10 ms is met for a read, which now needs a commit too, and missed for a write. Since that run, an idle dozer no longer has its members asked or its mount flushed, which was not timed at this size.
+The Django example, with its worker as a sidecar, takes 1.3 to 1.6 s to start. In two trials by hand its login page came in 37 and 17 ms after a doze, against 10 ms when it was awake. [Storms](storms.md#the-comparison-was-unfair) has 200 wakes at once.
 
 ## Tests
 
