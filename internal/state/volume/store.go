@@ -256,6 +256,12 @@ func (s *store) persist(slots []slot) error {
 	return nil
 }
 
+func (s *store) lastSlot() slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last
+}
+
 func (s *store) excessSlots() int { return s.spare.count - max(minSpareSlots, s.used/usedPerSpare) }
 
 // trim gives the filesystem the space of spare slots beyond what is worth keeping.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 )
 
 // Scan calls visit, in order, with every stored block of the version under the
@@ -86,48 +85,6 @@ func (w *View) verifyDisk(ctx context.Context) error {
 		}
 	}
 	return w.volume.verifyIndex(true)
-}
-
-// Scrub verifies about maxBytes more of the committed state, from where the last
-// call stopped. On reaching the end it verifies the index too, and reports that
-// it has wrapped around. Damage fails the volume.
-func (v *Volume) Scrub(maxBytes int64) (wrapped bool, err error) {
-	return v.scrub(maxBytes, false)
-}
-
-// ScrubDisk is [Volume.Scrub], but also finds damage to blocks of which the kernel has a sound copy in its cache.
-func (v *Volume) ScrubDisk(maxBytes int64) (wrapped bool, err error) {
-	if wrapped, err = v.scrub(maxBytes, true); err != nil && !errors.Is(err, ErrClosed) {
-		v.store.file.Uncache(0, 0) // Or the rebuild would take such blocks for sound, and keep them.
-	}
-	return wrapped, err
-}
-
-func (v *Volume) scrub(maxBytes int64, pastCache bool) (wrapped bool, err error) {
-	read := v.store.file.ReadOnceAt // Or the scrub would in time bring all of the state into memory.
-	if pastCache {
-		read = v.store.file.ReadDiskAt
-	}
-	v.scrubbing.Lock()
-	defer v.scrubbing.Unlock()
-	view := v.View()
-	defer view.Close()
-	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
-	defer batchPool.Put(buffer)
-	for e := range view.base.extents(v.scrubbed.Inode, v.scrubbed.First+v.scrubbed.Count) {
-		if err := (frozen{v, view.base}).verify(read, e, buffer[:]); err != nil {
-			return false, fmt.Errorf("scrub: %w", err)
-		}
-		v.scrubbed = e
-		if maxBytes -= e.Count * BlockSize; maxBytes <= 0 {
-			return false, nil
-		}
-	}
-	v.scrubbed = Extent{}
-	if err := v.verifyIndex(pastCache); err != nil {
-		return false, fmt.Errorf("scrub: %w", err)
-	}
-	return true, nil
 }
 
 func (f frozen) verify(read readAt, e Extent, buffer []byte) error {
