@@ -43,8 +43,12 @@ func (p *scrubPass) refill(s *state, last slot) bool {
 	return len(p.listed) > 0
 }
 
+// take returns the next blocks, as many as one read can span.
 func (p *scrubPass) take() (some []listedBlock) {
-	n := min(len(p.listed), batchBlocks)
+	n := 1
+	for n < len(p.listed) && p.listed[n].slot-p.listed[0].slot < batchBlocks {
+		n++
+	}
 	some, p.listed = p.listed[:n], p.listed[n:]
 	return some
 }
@@ -91,21 +95,38 @@ func (v *Volume) scrub(maxBytes int64, pastCache bool) (wrapped bool, err error)
 	return true, nil
 }
 
-// verifyListed verifies what lies at those positions now, which may have been written since they were listed.
+// verifyListed leaves the blocks that have been written since they were listed to the next pass.
 func (f frozen) verifyListed(read readAt, listed []listedBlock) (verified int, err error) {
 	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
 	defer batchPool.Put(buffer)
 	refs := make([]ref, 0, batchBlocks)
 	for _, b := range listed {
-		if r := f.snapshot.block(b.ino, b.n); !r.isHole() {
+		if r := f.snapshot.block(b.ino, b.n); r.slot == b.slot {
 			refs = append(refs, r)
 		}
 	}
-	switch err := f.volume.store.readWith(read, refs, buffer[:]); {
+	switch err := f.volume.store.readAcrossGaps(read, refs, buffer[:]); {
 	case f.snapshot.dropped.Load() || f.volume.closed.Load():
 		return 0, ErrClosed
 	case err != nil:
 		return 0, f.volume.fail(err)
 	}
 	return len(refs), nil
+}
+
+// readAcrossGaps is readWith for refs in the order of their slots, which span at most batchBlocks. It first tries one
+// read of them all. That cannot show damage, since a free slot may be unreadable, or a checkpoint may overtake it.
+func (s *store) readAcrossGaps(read readAt, refs []ref, p []byte) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	first, spanned := refs[0].slot, int(refs[len(refs)-1].slot-refs[0].slot)+1
+	span := batchPool.Get().(*[batchBlocks * BlockSize]byte)
+	defer batchPool.Put(span)
+	fromSpan := func(p []byte, offset int64) (int, error) { return copy(p, span[offset-first.offset():]), nil }
+	isRead := spanned > len(refs) && readFull(read, span[:spanned*BlockSize], first.offset()) == nil
+	if isRead && s.readWith(fromSpan, refs, p) == nil {
+		return nil
+	}
+	return s.readWith(read, refs, p)
 }

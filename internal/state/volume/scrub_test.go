@@ -1,8 +1,10 @@
 package volume
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"testing"
 
@@ -48,16 +50,35 @@ func (c *readCounter) ReadOnceAt(p []byte, offset int64) (int, error) {
 func TestAScatteredFileIsScrubbedInLongReads(t *testing.T) {
 	const blocks = 20 * batchBlocks
 	random := rand.New(rand.NewPCG(1, 1))
-	v, head := newHead(t, crashdisk.New(1), Options{})
+	d := crashdisk.New(1)
+	v, head := newHead(t, d, Options{})
 	file := writeFile(head, RootInode, "file", nil)
 	for _, n := range random.Perm(blocks) {
 		must(head.WriteAt(file, randomBytes(random, BlockSize), int64(n)*BlockSize, 0))
 	}
 	commit(v, head)
+	for n := int64(0); n < blocks; n += 5 { // These leave gaps.
+		must(head.WriteAt(file, randomBytes(random, BlockSize), n*BlockSize, 0))
+	}
+	commit(v, head)
 	must(v.Checkpoint())
 	counter := &readCounter{File: v.store.file}
 	v.store.file = counter
-	if !must(v.Scrub(math.MaxInt64)) || counter.bytes != blocks*BlockSize || counter.reads > blocks/batchBlocks {
+	if !must(v.Scrub(math.MaxInt64)) || counter.bytes < blocks*BlockSize || counter.reads > 2*blocks/batchBlocks {
 		t.Errorf("%d reads took in %d of %d blocks", counter.reads, counter.bytes/BlockSize, blocks)
+	}
+
+	flip := func(x slot) { check(d.FlipBit(path.Join(testDir, blocksName), x.offset(), 0)) }
+	for x := slot(1); x <= blocks; x++ {
+		if v.store.spare.has(x) {
+			flip(x)
+		}
+	}
+	if _, err := v.Scrub(math.MaxInt64); err != nil {
+		t.Fatalf("rot in free slots gave %v", err)
+	}
+	flip(v.committed.block(file, 1).slot)
+	if _, err := v.Scrub(math.MaxInt64); !errors.Is(err, ErrDamaged) {
+		t.Errorf("rot between them gave %v", err)
 	}
 }
