@@ -2,7 +2,16 @@
 
 **Problem.** At the main job's peak the primary's node took 554 µs a request, against the app's 400, and a follower 105. The aims were 280 and 57, and a local read at 1.5 times HAProxy's CPU.
 
-**All three are missed.** The account below has no large row, and what was found saves a primary a few percent.
+**All three are missed.** The account below has no large row. What was found saves a primary about 6%, and a follower about 11%.
+
+This is `make bench-together` of one tree without and with this page's changes, at 512 MiB, on four cores of a crowded guest. Each pair ran at the same time. They were not timed on a quiet machine.
+
+| µs a request | Primary | Follower |
+|---|---|---|
+| 800 reads and 200 writes a second | 718 → 697, 725 → 672, 719 → 679 | 287 → 280, 291 → 284, 273 → 246 |
+| 400 writes and few reads | 1,316 → 1,196, 1,325 → 1,181, 1,225 → 1,173, 1,218 → 1,142 | 613 → 532, 570 → 501, 516 → 459, 534 → 476 |
+
+Only the last pair had the scrub as it is now. The primary was so slow that gateways sent the follower reads in every run, so its reader was never unread.
 
 ## The whole account
 
@@ -38,8 +47,9 @@ To halve the node, every row must be halved.
 | Change | Gain by itself | What it costs |
 |---|---|---|
 | **Huge pages** for the dense parts of the heap (`hugepages`) | Primary 775 → 756 µs, follower 318 → 288, at 512 MiB | Up to 3% more memory. The moves take a twentieth of a core for some seconds. |
-| **A live reader that nobody reads** moves four times a second, not fifty | Its share, 17% of such a follower, bounds it | The next read waits for one larger move, which may drop pages from the reader's cache. |
-| **A standby** catches up once a second, unless it was just asked to stand by or the log has fallen silent | Its share, 5 to 12% of a follower, bounds it | A handover that comes over 5 s after the request has up to a second of changes left to store. |
+| **A live reader that nobody reads** moves four times a second, not fifty | Not timed. Its share, 17% of such a follower, bounds it. | The next read waits for one larger move, which may drop pages from the reader's cache. |
+| **A standby** catches up once a second, unless it was just asked to stand by or the log has fallen silent | Share of a follower: 9 → 5% | A handover that comes over 5 s after the request has up to a second of changes left to store. |
+| **The scrub goes in the order of slots,** and reads across free ones | 35% of its samples at the primary, 25% at a follower. A test's scattered file takes one read for 16 blocks or more. | A pass walks the tree up to 16 times. |
 | The block cache is a flat table, not maps | Share of `volume` at the primary: 6.9 → 5.6%, partly by huge pages | |
 | Contexts that join their parents only for a wait (`notify.LazyContext`) | Share of a local read: 3.3 → 0.9% | Nothing for a request that waits |
 | One scan of a head; one BPF call for a file's lock and marks | 5.2 → 3.7%; 2.6 → 1.5% | |
@@ -55,6 +65,7 @@ To ask for them for the whole heap gained as much, 649 → 623 and 189 → 167 �
 |---|---|
 | A build guided by a profile of the primary at this mix | 897 → 888 µs, while the app went from 569 to 556. No gain, as [before](request-path.md#what-was-tried-and-not-kept). |
 | Dialling the app without the net package, in "container: try dialling the app without the net package" | 625 → 625 µs at 2,000 reads a second. Flat out 437 → 400, in ranges that overlap. |
+| The scrub in the order of slots, with no reading across gaps | 6.5 → 6.4% of a follower. Each block that had moved still split a read. |
 | Asking the disk for its free space every 100 ms while it has plenty | 2% of a follower. Dropped untimed, since one `fallocate` can fill a disk at once. |
 
 **Wrong guess: that the collector and allocations were a large row.** The collector is 1 to 2%, and allocating is 5 or 6, spread over the rows above.
@@ -77,6 +88,6 @@ So only the tenant's word, `keep_alive`, makes that cost go.
 
 ## What stands in the way
 
-- **The primary** spends half of its time on requests, and a local read alone costs twice HAProxy's. The rest of the gap needs a gateway that keeps heads as bytes and has far fewer steps: a rewrite, for at most a fifth of the node.
+- **The primary** spends half of its time on requests, and a local read alone costs twice HAProxy's. Less needs a gateway that keeps heads as bytes and has far fewer steps: a rewrite, for at most a quarter of the node.
 - **A near voter** must wake three times for each cut. That and decoding are half of what it took, so only fewer cuts or a cheaper format would halve it.
 - **Checkpoints** still write about five scattered blocks for each booking. They are 3 to 6% of a follower's CPU, and fewer would need far more memory.
