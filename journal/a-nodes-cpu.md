@@ -10,8 +10,9 @@ This is `make bench-together` of one tree without and with this page's changes, 
 |---|---|---|
 | 800 reads and 200 writes a second | 718 → 697, 725 → 672, 719 → 679 | 287 → 280, 291 → 284, 273 → 246 |
 | 400 writes and few reads | 1,316 → 1,196, 1,325 → 1,181, 1,225 → 1,173, 1,218 → 1,142 | 613 → 532, 570 → 501, 516 → 459, 534 → 476 |
+| 120 writes and few reads, at 128 MiB | 2,884 → 2,732 | 969 → 833 |
 
-Only the last pair had the scrub as it is now. The primary was so slow that gateways sent the follower reads in every run, so its reader was never unread.
+Only the last two pairs had the scrub as it is now. The primary was so slow that its gateway sent the follower reads, so that reader was seldom unread. In the last pair its moves fell from 13 to 10%.
 
 ## The whole account
 
@@ -47,7 +48,7 @@ To halve the node, every row must be halved.
 | Change | Gain by itself | What it costs |
 |---|---|---|
 | **Huge pages** for the dense parts of the heap (`hugepages`) | Primary 775 → 756 µs, follower 318 → 288, at 512 MiB | Up to 3% more memory. The moves take a twentieth of a core for some seconds. |
-| **A live reader that nobody reads** moves four times a second, not fifty | Not timed. Its share, 17% of such a follower, bounds it. | The next read waits for one larger move, which may drop pages from the reader's cache. |
+| **A live reader that nobody reads** moves four times a second, not fifty | Not timed alone. Its share, 17% of such a follower, bounds it. | The next read waits for one larger move, which may drop pages from the reader's cache. |
 | **A standby** catches up once a second, unless it was just asked to stand by or the log has fallen silent | Share of a follower: 9 → 5% | A handover that comes over 5 s after the request has up to a second of changes left to store. |
 | **The scrub goes in the order of slots,** and reads across free ones | 35% of its samples at the primary, 25% at a follower. A test's scattered file takes one read for 16 blocks or more. | A pass walks the tree up to 16 times. |
 | The block cache is a flat table, not maps | Share of `volume` at the primary: 6.9 → 5.6%, partly by huge pages | |
