@@ -90,6 +90,7 @@ type Window struct {
 	leavers leavers
 
 	isOn bool
+	onAt time.Duration
 	// neededAt is when it last kept a request waiting or out, and provenAt when the last sign of a queue beyond it came.
 	neededAt, provenAt time.Duration
 	pausedUntil        time.Duration
@@ -234,7 +235,7 @@ func (w *Window) Leave(now time.Duration, r *Request, o Outcome) {
 
 func (w *Window) turnOn(now time.Duration) {
 	if !w.isOn {
-		w.limit.ceiling = 0
+		w.limit.ceiling, w.onAt = 0, now
 	}
 	w.isOn, w.provenAt, w.neededAt = true, now, now
 }
@@ -244,7 +245,7 @@ func (w *Window) Tick(now time.Duration) {
 	w.advance(now)
 	for {
 		switch oldest := w.oldestBacklogged(); {
-		case oldest != nil && w.IsOverloaded() && w.IsBesideFlood(now, oldest.place.Client):
+		case oldest != nil && w.IsOverloaded() && w.hasRoomBesideFlood(now, oldest.place.Client):
 			w.send(now, oldest)
 			oldest.Tell(true)
 		case oldest != nil && w.isOn && (w.demand.IsTooHigh() || now-oldest.place.Arrived >= MaxWait):
@@ -336,14 +337,18 @@ func (w *Window) hasRoom(now time.Duration, client string) bool {
 	if !w.isOn {
 		return true
 	}
-	allowed := w.allowedFor(now, client)
 	if w.IsBesideFlood(now, client) {
-		return w.counted-w.line.Serving(w.flood.Client()) < allowed
+		return w.hasRoomBesideFlood(now, client)
 	}
+	allowed := w.allowedFor(now, client)
 	if (w.line.Len() == 0 || w.counted == 0) && w.isOpen(now, allowed) {
 		return true
 	}
 	return w.line.Serving(client) < w.counted && w.line.FitsShare(client, allowed)
+}
+
+func (w *Window) hasRoomBesideFlood(now time.Duration, client string) bool {
+	return w.IsBesideFlood(now, client) && w.counted-w.line.Serving(w.flood.Client()) < w.allowedFor(now, client)
 }
 
 func (w *Window) isOpen(now time.Duration, allowed int) bool {
@@ -357,6 +362,9 @@ func (w *Window) allowedFor(now time.Duration, client string) int {
 		delay = w.limit.backlogDelay()
 	} else if w.flood.Exists(now) {
 		each := min(w.limit.ownTime, 2*besideFlood) + besideFlood
+		if now-w.onAt >= strictFor/2 { // The flood's own queue has gone, so any inflation is the others' doing.
+			each = min(each, w.limit.ownTime-w.limit.inflation+besideFlood)
+		}
 		return max(int(max(w.limit.rate, w.demand.Best())*each.Seconds()), manyRequests)
 	}
 	return w.limit.size(now, delay+w.leeway(), w.demand.IsTooHigh())
@@ -417,7 +425,7 @@ func (w *Window) setBack(now time.Duration, r *Request) {
 	case w.hasRoom(now, r.place.Client): // It has only waited behind a flood.
 		w.send(now, r)
 		r.Tell(true)
-	case w.demand.IsTooHigh() && !w.IsBesideFlood(now, r.place.Client):
+	case w.demand.IsTooHigh():
 		w.turnAway(now, r)
 	default:
 		w.line.Leave(&r.place)

@@ -209,6 +209,21 @@ func TestAFloodGetsOnlyItsOwnRequestsRefused(t *testing.T) {
 	})
 }
 
+// One address sends most of the requests, as an unnamed load balancer may, and the others alone are too many.
+func TestThoseBesideAFloodCannotOverloadAServiceEither(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		m := newModel(services["short of CPU"], seed)
+		m.patience, m.isImpatient = 3*time.Second, true
+		m.offer(0.6, 5*time.Second)
+		m.schedule(3, 10*time.Second, "flood")
+		began := m.offer(1.5, 10*time.Second)
+		if useful := m.usefulShare(began+4*time.Second, m.Now); useful < 0.7 {
+			t.Errorf("seed %d: %.0f%% is useful", seed, 100*useful)
+		}
+	}
+}
+
 // floodBesideOthers returns when the flood began.
 func floodBesideOthers(m *model) time.Duration {
 	m.patience = 3 * time.Second
