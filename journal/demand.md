@@ -23,7 +23,7 @@ An overload begins when requests have come faster than the best recent rate for 
 |---|---|
 | An overload ends with its demand. | No refusal 5 s after it, against up to 319. |
 | CPU pressure counts only while answers fall behind. | A lag of a second on a crowded host has nobody refused. It was about half. |
-| A surge turns the window on at a delay of 50 ms, not 150. A client beside a flood is never refused. | No other client is refused in a flood's first seconds. |
+| A surge turns the window on at a delay of 50 ms, not 150. A client beside a flood has room of its own. | No other client is refused in a flood's first seconds. |
 | A lane counts a request when it leaves the app, not when it enters. | The first 32 no longer pass for throughput, so a slow lock's first overload has a p99 under 1 s with all 24 seeds. |
 | The retry of a request that was left joins the backlog at once. | After a failover at 80%, waits are normal after 1 s, against 4. With a cold primary it is 3 to 5 s, against 7 to 8. **The p99 rises** from 3 s to 4.4, and from 5.3 to 8. |
 | A slow app's backlog waits at the gateway too. | A failover of 50 requests/s passes within 5 s with 13 seeds of 24, against 11 with only half of the change. |
@@ -58,8 +58,17 @@ Traces on a crowded machine then showed these causes, which the next commit addr
 - **A lane made room for the offered rate,** retries included.
 - By reasoning, the last of an overload's retries could form a backlog, whose clients then left it. For 20 s after an overload, such a backlog is refused.
 
-With those changes, **one run on the crowded machine** gave the slow app 90 and 92% of a capacity taken as 360 requests/s, and normal waits after 2 and 5 s. Just before, it had given 85 and 61%, and no recovery.
-That run lacked the second and the last change. **Quaystall has not been timed on a quiet machine since,** so it is not known whether its recovery after four times the capacity meets the target.
+The slow app is not short of CPU, so the crowded machine could time it. These are single runs, with the capacity taken as 360 requests/s.
+
+| The slow app | Useful at 2×; 4×, % | p99 of attempts not refused, ms | Normal after each, s | After a failover, s |
+|---|---|---|---|---|
+| Before those changes, `linearizable` | 85; 61 | 1,138; 1,224 | –; – | |
+| With the first and the third | 90; 92 | 1,108; 328 | 2; 5 | |
+| With all | 90; 85 | 743; 394 | 3; 3 | 1, with no refusal |
+| With all, `session` | 92; 89 | 542; 360 | 2; 4 | 1, with no refusal |
+
+**Quaystall has not been timed on a quiet machine since,** so it is not known whether its recovery meets the target. On the crowded one, two runs of the last builds did not recover within 5 s from two to three times the capacity.
+Their clients were over a second late, and the old program did no better in such a run. The mapped app could not be timed there: it fell behind at 80% of the capacity that it had just shown.
 
 ## What a refusal costs
 
@@ -88,6 +97,7 @@ But the refusals then took a tenth of the core, and waits were no better. It wou
 
 - **That the window could always be on,** as TCP's is. A burst to a distant primary would pay several round trips, and a crowd of long polls would be held up. It was not built.
 - **That a lane's limit had to be kept through sleep and moves.** The limit that hurt was one that had grown too high. It was not built.
-- **The code is not shorter.** Three detectors of 300 lines became one of about as many, which does more. The window's size and the lane's limit are still two controllers.
+- **That those beside a flood should never be refused.** With one address sending most requests and the others 1.5 times the capacity, nothing was useful. Their room is now bounded, and 73% is (`TestThoseBesideAFloodCannotOverloadAServiceEither`).
+- **The code is not shorter.** Three detectors of 300 lines became one of 240, and the other changes added more than that saved. The window's size and the lane's limit are still two controllers.
 - Four cores cannot hold three nodes and clients at four times their capacity: the clients were 1.8 s late.
 - Nodes of two cores, and the reopening app, were not timed.

@@ -1,5 +1,7 @@
 # One window at the gateway
 
+[One judge of demand](demand.md) has since replaced its rules for refusing.
+
 **Problem.** A failover at 80% of capacity took 18 s to pass, or never passed. [overload.md](overload.md) had three detectors at the gateway (a member's refusal, the run queue, clients that leave),
 each of which could only refuse, and a refused write then slept for up to 10 s. One client's flood had a fifth of another's requests refused.
 
