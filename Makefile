@@ -388,7 +388,7 @@ bench-databases: can-run
 	@scripts/setup --examples
 	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench Databases -benchtime 1x
 
-## bench-pages: whole pages of three apps in Chromium, from another continent (5 minutes)
+## bench-pages: whole pages of five apps in Chromium, from another continent (45 minutes)
 bench-pages: example-images
 	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench Pages -benchtime 1x
 

@@ -179,8 +179,8 @@ func (p page) measure(b *testing.B, how setting) {
 					side.tab.EmptyCache()
 				}
 				millis[i] = append(millis[i], side.load(path))
+				bench.Hold(b, readingTime/2) // A page's scripts run on, and would slow the next browser.
 			}
-			bench.Hold(b, readingTime)
 			if want, got := farBare.contents(), ours.contents(); got != want && round >= learningLoads {
 				b.Errorf("%s is wrong: the bare server's has\n%s\nand this has\n%s", path, want, got)
 			}
@@ -317,11 +317,12 @@ func (v *visit) fetched(forwarding time.Duration) string {
 }
 
 // contents describes the last page by its title, and by the path, status and length of each script and style sheet.
-// Queries are left out, since they may have the time of the installation.
+// Queries are left out, since they may have the time of the installation. A 304 has the length that came before.
 func (v *visit) contents() string {
 	return v.tab.Eval(`[document.title, ...[...document.querySelectorAll("script[src], link[rel=stylesheet]")]
 		.flatMap(e => performance.getEntriesByName(e.src || e.href).slice(0, 1))
-		.map(r => [new URL(r.name).pathname, r.responseStatus, r.decodedBodySize].join(" ")).sort()].join("\n")`)
+		.map(r => [new URL(r.name).pathname, r.responseStatus,
+			sessionStorage[r.name] = r.decodedBodySize || sessionStorage[r.name]].join(" ")).sort()].join("\n")`)
 }
 
 // waterfall lists the last page's requests that the browser's cache did not answer.
