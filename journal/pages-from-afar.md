@@ -20,10 +20,28 @@ From Tokyo to London, 220 ms, by `make bench-pages` with `-waterfalls`. These ar
 With an empty cache, the best is the page, one wave and the calls: 2.4 times as fast for Django, and less for the others.
 **So only a near primary can meet the target,** and it can at best match a bare server next door.
 
+## Against the target
+
+The `init` rows of `make bench-pages` add only the app's passwords to that spec. The first primary is in London, the one user in Tokyo, and each has a site 10 ms away.
+No timed URL had been loaded before. Each page's title, and the status and length of its scripts and style sheets, were compared with the bare server's.
+These are medians of 3 or 5 loads, in ms, from one run. Three browsers and five apps or nodes shared four cores of a machine with a load of 120 to 200, which slows every near figure.
+
+| Page | The primary came after | Empty cache: far, next door, ours | | Warm | |
+|---|---|---|---|---|---|
+| Django | 12 s, 5 pages | 1,486, 278, 263 | **5.7×** | 588, 153, 147 | **4.0×** |
+| DokuWiki | 12 s, 5 pages | 1,000, 219, 231 | **4.3×** | 511, 111, 143 | **3.6×** |
+| MediaWiki | 22 s, 8 pages, and it ended the login | 1,254, 438, 510 | 2.5× | 441, 233, 243 | 1.8× |
+| PocketBase | 7 s, 3 pages | 2,856, 1,183, 1,233 | 2.3× | 732, 526, 527 | 1.4× |
+| Node-RED | 19 s, 6 pages | 2,434, 1,367, 1,497 | 1.6× | 1,977, 614, 833 | 2.4× |
+| Directus | 164 s, 50 pages | 3,754, 1,438, 1,628 | 2.3× | too noisy to give | |
+
+**Two of six meet it.** No request of any went to London. What is left is the browser's and the app's own time: even next door, only one of the other pages reached 3×, and that was Node-RED's warm one.
+In a calmer minute PocketBase's took 392 ms next door with an empty cache, so idle cores should do better. That was not measured.
+The changes below have no part in these figures, which the old planner would also give: a page every 2 s is enough demand for it.
+
 ## The planner
 
-The old benchmark pinned the primary to London, which hid how well the planner does for an app that starts quickly: Django's came after 11 s and four pages.
-An app that takes over 2 s had to cost its user five minutes of waiting first. That is now 300 s times the square of the restart's share of 30 s.
+The old benchmark pinned the primary to London, which hid all that. But a real user reads for longer, and an app that takes over 2 s to start had to cost its user five minutes of waiting first. That is now 300 s times the square of the restart's share of 30 s.
 
 In the planner's own model, with one visitor 150 ms away who opens a page every 10 s, the primary comes after so many pages:
 
@@ -35,6 +53,8 @@ In the planner's own model, with one visitor 150 ms away who opens a page every 
 
 "Never" is not within two hours. An open stream used to rule such a move out, since its client might be beside the primary, and so an app with a WebSocket on each page never came.
 Gateways now report their streams. If all are in the far region that sends the requests, they count as 3 s more of restart.
+Directus, which starts in 8 s, is held back by the move's price. That assumes that requests keep arriving during the restart, as one browser's do not.
+
 **The cost:** a move ends logins that the app keeps in memory, as MediaWiki's are, and now does so for more apps.
 
 ## A page's files
@@ -55,5 +75,15 @@ The first version guessed from any one browser. It would have asked for one user
 
 The gateway keeps, for each file, the one that followed it. It needs no notion of a page, so it works for pages that it has never seen.
 
-**Wrong guess: that the cluster was never slower than a bare server.** Node-RED's large scripts took 895 ms in place of 223. Each chose the least used of eight connections for bulk, which had yet to be dialled.
-A response now shares one that is ready while the other is dialled.
+The `far` rows keep the primary in London, and make a write before each load. With an empty cache, old and new side by side, medians of three:
+
+| Page | Bare | Before | With prefetching |
+|---|---|---|---|
+| Django | 1,411 to 1,426 | 1,411 | **618** |
+| PocketBase | 2,896 to 2,940 | 2,977 | **1,770** |
+
+Single loads of DokuWiki, MediaWiki and Node-RED gained nothing. The first two change files in order to serve a style sheet, which raises the token. Node-RED's page is mostly calls, and its WebSocket makes reads linearizable.
+Warm pages gain nothing, as the roofline says.
+
+**Wrong guess: that the cluster was never slower than a bare server.** Node-RED's large scripts took 895 ms in place of 223. That is what it takes to dial, and a response chose the least used of eight connections for bulk, even one that had yet to be dialled.
+It now shares one that is ready while the other is dialled. That was not timed again.
