@@ -42,15 +42,15 @@ Nor does a service that has slept through a failover or its node's restart, unti
 
 ## Figures
 
-`-bench 'Doze$'`: 40 copies of Quaystall at one of three nodes, no distance apart, on four cores of a busy machine. One run, with 20 requests in each cell.
+`-bench 'Doze$'`: 40 copies of Quaystall at one of three nodes, no distance apart, on four cores of a busy machine. One run of each, with 20 requests in each cell.
 
-| | Sleeps | Dozes |
-|---|---|---|
-| The first read: median; worst | 111; 159 ms | 8.3; 18 ms |
-| The first write | 111; 136 ms | 16.5; 31 ms |
-| The idle node, of a core | 5.0% | 8.2% |
+| | Sleeps | Dozes, as first built | Dozes |
+|---|---|---|---|
+| The first read: median; worst | 112; 284 ms | 8.3; 18 ms | 4.7; 14 ms |
+| The first write | 109; 1,054 ms | 16.5; 31 ms | 8.4; 11 ms |
+| The idle node, of a core | 4.7% | 8.2% | 5.1% |
 
-The target of 10 ms is met for a read, which now needs a commit too, and missed for a write. Since that run, an idle dozer no longer has its members asked or its mount flushed, which was not timed at this size.
+The medians meet the target of 10 ms. Since the first build, a start's writes are flushed as it ends, and an idle dozer has neither its members asked nor its mount probed. Commits also became cheaper between the two runs, and those gains were not told apart.
 The Django example, with its worker as a sidecar, takes 1.3 to 1.6 s to start. In two trials by hand its login page came in 37 and 17 ms after a doze, against 10 ms when it was awake. [Storms](storms.md#the-comparison-was-unfair) has 200 wakes at once.
 
 ## Tests
