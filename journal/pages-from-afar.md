@@ -33,11 +33,12 @@ These are medians of 3 or 5 loads, in ms, from one run. Three browsers and five 
 | MediaWiki | 22 s, 8 pages, and it ended the login | 1,254, 438, 510 | 2.5× | 441, 233, 243 | 1.8× |
 | PocketBase | 7 s, 3 pages | 2,856, 1,183, 1,233 | 2.3× | 732, 526, 527 | 1.4× |
 | Node-RED | 19 s, 6 pages | 2,434, 1,367, 1,497 | 1.6× | 1,977, 614, 833 | 2.4× |
-| Directus | 164 s, 50 pages | 3,754, 1,438, 1,628 | 2.3× | too noisy to give | |
+| Directus | 122 s, 42 pages | 3,902, 1,473, 1,315 | 2.97× | 3,048, 1,050, 1,236 | 2.5× |
 
 **Two of six meet it.** No request of any went to London. What is left is the browser's and the app's own time: even next door, only one of the other pages reached 3×, and that was Node-RED's warm one.
 In a calmer minute PocketBase's took 392 ms next door with an empty cache, so idle cores should do better. That was not measured.
-The changes below have no part in these figures, which the old planner would also give: a page every 2 s is enough demand for it.
+Little of this is owed to the changes below. MediaWiki's row is from the old planner, which also brought Django's primary in 11 s, and Directus's in 164.
+An earlier, noisier run gave Directus 2.3× and 1.8×, and a later one gave MediaWiki 1.9× and 2.3×.
 
 ## The planner
 
