@@ -23,12 +23,13 @@ The limit is an even share, so balance alone is worth at most about 2.2 times th
 `make bench-balance BENCHFLAGS='-heir-rate 10'`, with `DRIFTWELL_BINARY` at 281a6441 for *before*. Each node had one core of four, which it shared with the clients, on a machine whose load average was 130 to 160.
 So the rates swing by half from one minute to the next. Trust the placements more than the waits. Nothing has run on more than five nodes.
 
-**Twelve markets saturate one machine, whose site then gets two empty ones.** These are the last 20 s of two minutes.
+**Twelve markets saturate one machine, whose site then gets two empty ones.** These are the last 20 s of two minutes, in two runs each. *After* has other changes to the node too,
+so its own first 20 s are the fairer base: 282 and 514 writes a second.
 
 | | Primaries on the three | Writes a second | p99, ms |
 |---|---|---|---|
-| Before | 12, 0, 0 | 488 | 233 |
-| After | 6, 3, 3 | 875 | 158 |
+| Before | 12, 0, 0 | 488; 410 | 233; 290 |
+| After | 6, 3, 3 | 875; 1,024 | 158; 144 |
 
 The first move came after 40 to 60 s, and p99 rose to 0.6 s while they went on. The limit is under three times, since all backups and witnesses shared the fourth core.
 
@@ -37,9 +38,20 @@ The first move came after 40 to 60 s, and p99 rose to 0.6 s while they went on. 
 | | Until all take writes | The neighbour's p99, before and after | The lost site's p99, 20 to 40 s later |
 |---|---|---|---|
 | Before | 1.4 s | 71 and 320 ms (4.5×) | 224 ms |
+| After, with the balancer left out | 1.3 s | 42 and 271 ms (6.5×) | 88 ms |
 | After | 1.0 s | 47 and 57 ms (1.2×) | 107 ms |
 
 No primary had moved. The neighbour had passed all the backups on to the idle sites beforehand.
+
+**24 markets with Zipf's law, on four nodes that are all saturated:** `-bench 'Markets$' -cores 1 -markets 24 -market-skew 1 -market-settle 70s`. One run each, and one primary took 1,060 to 1,210 writes a second.
+
+| | Writes a second | Against one primary | p99, s | Retries |
+|---|---|---|---|---|
+| Before (80 s to settle) | 1,643 | 1.4× | 2.0 | 0 |
+| After, with the balancer left out | 994 | 0.9× | 7.2 | 26,293 |
+| After, with three moves | 1,273 | 1.1× | 2.2 | 3,254 |
+
+With no idle node there is little to balance, and these differences are within the machine's swings. The retries are not, and they come without the balancer too. Their cause is not traced.
 
 ## What the real nodes showed that the simulation could not
 
