@@ -1,11 +1,38 @@
 # Short gates: what the app and its readers wait for
 
-**State: on wherever there is a write log.**
+**State: on wherever there is a write log.** The highest write rate rose by a tenth, and the tails fell a little. A write's median and the node's CPU hardly moved, so [every target is still missed](#on-a-quiet-machine).
 
 **Problem.** The app made 3,070 writes a second on Driftwell and 5,100 bare with its syncs off, and nobody had taken the difference apart.
 A write's excess was 5.9 ms, against a target of 4. The guess was that the gate caused both.
 
-Unless it says otherwise, a figure here is from three nodes and their clients on four cores of a machine whose load was 40 to 150 on 32, with 256 MiB.
+## On a quiet machine
+
+281a6441, and that with only this page's changes, ran in turn on a virtual machine of 32 cores: `make bench-capacity BENCHFLAGS='-length 10s -bare=false'`. Every run passed the checker and `verify`.
+
+| Three runs of each | Before | After | Target |
+|---|---|---|---|
+| The highest rate of writes, a second | 3,146, 3,200, 3,213 | **3,277, 3,533, 3,558** | about 4,100 |
+| The primary's node for each, µs | 1,097, 1,041, 1,016 | 1,101, 1,020, 970 | |
+| At the peak, a write's excess: p50, ms | 5.5, 5.9, 6.1 | 5.7, 5.6, 6.0 | 4 |
+| p99 | 17.3, 17.4, 18.5 | 16.4, 16.4, 18.3 | 16 |
+| Its p99 in the app | 8.0, 8.0, 8.3 | 7.2, 7.3, 7.7 | |
+| A read's p50 | 1.5, 1.6, 1.6 | 1.5, 1.5, 1.6 | 1.2 |
+| p99 | 5.9, 6.1, 6.3 | 5.7, 5.8, 6.1 | 5 |
+| Cuts a second | 596, 574, 564 | 505, 511, 499 | |
+| For each request, µs: the primary's node | 542, 553, 551 | 557, 559, 566 | |
+| Its flusher | 32, 32, 32 | **5, 5, 5** | |
+| Both, as a multiple of the app | 1.48, 1.45, 1.45 | 1.38, 1.38, 1.36 | 0.7 |
+| The app | 388, 402, 403 | 407, 408, 421 | |
+
+The model below foresaw the fall in cuts, and too much of a fall in waits: it took 2 ms from a checkpoint, which lost 0.7. The node's own CPU rose by 2%, and the app's by as much or more, which flatters the multiple.
+Why was not looked for. Usual cuts and a reader's moves are now cheaper, and may be more frequent. The changes were not timed one by one there, nor with an archive, 8 GiB, `linearizable`, `readers: none`, another store or no write log.
+
+**What stands in the way.** A write in a flood now takes 283 µs against the bare app's 196. By the shares below, about 10 are the gate, and at most 30 the program. The rest is not explained: the trace showed no other sleep.
+Of the median, 3.5 ms are the cut and the commit beyond the round trip, and no rule for cuts can take more than [0.65](#the-roofline-of-the-gate) from it.
+
+## How the rest was measured
+
+Unless it says otherwise, a figure below is from three nodes and their clients on four cores of a machine whose load was 40 to 150 on 32, with 256 MiB.
 Times there are two or three times those of a quiet machine, and only shares, counts and large differences mean anything.
 
 ## What the holder of the app's write lock waits for
@@ -54,7 +81,7 @@ And encoding already runs beside `health`, and takes as long.
 ## The roofline of the gate
 
 Waits could not be compared on the crowded machine. So `BenchmarkRulesForCuts` in `replica/primary/commit` runs the real pipeline on a virtual clock, with the times of a quiet machine, and an app
-that runs one write at a time and takes a checkpoint after 130. It leaves out the client and the gateway, about 1 ms. Its first row is within a tenth of the quiet machine's count of cuts.
+that runs one write at a time and takes a checkpoint after 130. It leaves out the client and the gateway, about 1 ms. It counts about a sixth more cuts than the quiet machine took. Only the kept rule is in the tree; the other rows changed its constants or its machine.
 
 | At 1,200 writes a second, with live readers | Excess: p50, p90, p99 | Readers' lag, p99 | Cuts/s |
 |---|---|---|---|
