@@ -70,6 +70,12 @@ The slow app is not short of CPU, so the crowded machine could time it. These ar
 **Quaystall has not been timed on a quiet machine since,** so it is not known whether its recovery meets the target. On the crowded one, two runs of the last builds did not recover within 5 s from two to three times the capacity.
 Their clients were over a second late, and the old program did no better in such a run. The mapped app could not be timed there: it fell behind at 80% of the capacity that it had just shown.
 
+## Clients that retry at once
+
+`BenchmarkMarkets` on four saturated nodes has 512 clients, which each wait for an answer and retry a refusal after 100 ms. In single runs on a crowded machine it had 26,000 refusals, where the old code had none.
+The start of its load is a true rise in demand, which is now noticed. The retries then kept the offered rate at four times the best for good, though all clients together were half a second of work.
+An overload whose clients do not leave is now put on trial after two seconds (`window/trial.go`, `TestClientsThatRetryAtOnceDoNotKeepAnOverloadGoing`). Its first seconds are still refused.
+
 ## What a refusal costs
 
 A profile of a node that was only a gateway, at 2.5 times the capacity on a crowded machine, in % of its core:

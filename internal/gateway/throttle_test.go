@@ -196,6 +196,41 @@ func TestReadsAndWritesThatShareAnAppKeepItsQueueShort(t *testing.T) {
 	})
 }
 
+// Each client sends again as soon as it is answered or refused. All of them together are 400 ms of the app's work.
+func TestClientsThatRetryAtOnceDoNotKeepAnOverloadGoing(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w, app, began := newWorld(t), make(chan struct{}, 1), time.Now()
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			arrived := time.Now()
+			if arrived.Sub(began) < 300*ms {
+				return nil, &exchange.Refused{Code: exchange.Overloaded}
+			}
+			app <- struct{}{}
+			<-time.After(4 * ms)
+			<-app
+			answer, err := primaryAt("a", 1)(ctx, req)
+			answer.Timing.Queue = time.Since(arrived) - 4*ms
+			return answer, err
+		})
+		var clients sync.WaitGroup
+		var late atomic.Int64
+		for range 100 {
+			clients.Go(func() {
+				for time.Since(began) < 10*time.Second {
+					status := w.do(request(http.MethodPost, "/", "")).StatusCode
+					if status != http.StatusOK && time.Since(began) > 4*time.Second {
+						late.Add(1)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		if late.Load() > 0 {
+			t.Errorf("%d were refused after four seconds", late.Load())
+		}
+	})
+}
+
 func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w, began := newWorld(t), time.Now()

@@ -104,6 +104,9 @@ func (j *Judge) Excuse(now time.Duration) {
 // Overrule declares an overload on other evidence. It ends like any other.
 func (j *Judge) Overrule() { j.isTooHigh, j.risen, j.standing = true, risenAfter, 0 }
 
+// Acquit ends an overload on other evidence.
+func (j *Judge) Acquit() { j.isTooHigh, j.risen, j.waryUntil = false, 0, 0 }
+
 // IsTooHigh reports whether there is an overload.
 func (j *Judge) IsTooHigh() bool { return j.isTooHigh }
 
@@ -188,8 +191,8 @@ func (j *Judge) endInterval(now time.Duration, waiting int) {
 		j.risen += c.excess(elapsed, carried)
 	case isWarming || !j.isProven:
 		j.risen += min(c.excess(elapsed, slack*carried), 0)
-	default:
-		j.risen += c.excess(elapsed, slack*carried)
+	default: // Clients that wait for each answer send more whenever the service is quicker, which is no rise.
+		j.risen += c.excess(elapsed, slack*max(carried, float64(c.answered)))
 	}
 	if elapsed > 2*period && waiting == 0 {
 		j.risen = 0

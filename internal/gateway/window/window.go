@@ -88,6 +88,7 @@ type Window struct {
 	demand  demand.Judge
 	flood   line.Flood
 	leavers leavers
+	trial   trial
 
 	isOn bool
 	onAt time.Duration
@@ -110,7 +111,7 @@ func (w *Window) IsOverloaded() bool { return w.isOn && w.demand.IsTooHigh() }
 // IsFull reports whether a client's next request is to be refused. If the caller refuses it, it calls [Window.Refuse].
 func (w *Window) IsFull(now time.Duration, client string) bool {
 	w.advance(now)
-	if !w.IsOverloaded() || w.hasRoom(now, client) {
+	if !w.isRefusing() || w.hasRoom(now, client) {
 		return false
 	}
 	isLong := float64(w.line.Len()) > w.limit.rate*usualWait.Seconds()
@@ -248,7 +249,7 @@ func (w *Window) Tick(now time.Duration) {
 		case oldest != nil && w.IsOverloaded() && w.hasRoomBesideFlood(now, oldest.place.Client):
 			w.send(now, oldest)
 			oldest.Tell(true)
-		case oldest != nil && w.isOn && (w.demand.IsTooHigh() || now-oldest.place.Arrived >= MaxWait):
+		case oldest != nil && w.isOn && (w.isRefusing() || now-oldest.place.Arrived >= MaxWait):
 			w.demand.Overrule()
 			w.turnAway(now, oldest)
 		case oldest != nil && w.takesBacklog(now, oldest):
@@ -296,6 +297,7 @@ func (w *Window) advance(now time.Duration) {
 		w.sent[0], w.sent = nil, w.sent[1:]
 	}
 	w.demand.Update(now, w.Waiting())
+	w.advanceTrial(now)
 	w.limit.leastRate = leastShare * w.demand.Best()
 	if w.demand.IsWasteful() || w.IsOverloaded() {
 		w.limit.strictUntil = now + strictFor
@@ -425,7 +427,7 @@ func (w *Window) setBack(now time.Duration, r *Request) {
 	case w.hasRoom(now, r.place.Client): // It has only waited behind a flood.
 		w.send(now, r)
 		r.Tell(true)
-	case w.demand.IsTooHigh():
+	case w.isRefusing():
 		w.turnAway(now, r)
 	default:
 		w.line.Leave(&r.place)
