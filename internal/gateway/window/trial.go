@@ -1,14 +1,14 @@
 package window
 
-// A fixed number of clients that retry at once look like an overload for as long as they are refused, though all of them
-// would fit in a short queue. So an overload whose clients do not leave is put on trial now and then: nothing is refused
-// for a moment, and if the queue stops growing, the overload is over.
+// A fixed number of clients that retry at once look like an overload for as long as they are refused, though all of
+// them would fit in a backlog. So an overload whose clients do not leave is put on trial now and then: nothing is
+// refused for a moment, and if the queue stops growing, the overload is over.
 
 import "time"
 
 const (
-	// A trial lasts for trialTime, or until the queue holds trialWork. The first comes after firstTrialGap, which doubles.
-	trialTime, trialWork, firstTrialGap = 500 * time.Millisecond, time.Second, 2 * time.Second
+	// A trial lasts for trialTime. The first comes after firstTrialGap, which doubles.
+	trialTime, firstTrialGap = 500 * time.Millisecond, 2 * time.Second
 	// There is none for patientAfter once a client has left.
 	patientAfter = 20 * time.Second
 )
@@ -31,11 +31,11 @@ func (w *Window) advanceTrial(now time.Duration) {
 	case now < t.dueAt:
 	case !t.isOn:
 		t.isOn, t.dueAt = true, now
-	case now-t.dueAt < trialTime && float64(w.Waiting()) <= rate*trialWork.Seconds():
+	case now-t.dueAt < trialTime:
 		if now-t.dueAt < trialTime/2 {
 			t.halfWayLength = w.Waiting()
 		}
-	case now-t.dueAt >= trialTime && float64(w.Waiting()-t.halfWayLength) < rate*trialTime.Seconds()/8:
+	case float64(w.Waiting()-t.halfWayLength) < rate*trialTime.Seconds()/8:
 		t.isOn = false
 		w.demand.Acquit()
 	default:
