@@ -74,7 +74,7 @@ Their clients were over a second late, and the old program did no better in such
 
 `BenchmarkMarkets` on four saturated nodes has 512 clients, which each wait for an answer and retry a refusal after 100 ms. In single runs on a crowded machine it had 26,000 refusals, where the old code had none.
 The start of its load is a true rise in demand, which is now noticed. The retries then kept the offered rate at four times the best for good, though all clients together were two seconds of work.
-An overload whose clients do not leave is now put on trial after two seconds (`window/trial.go`, `TestClientsThatRetryAtOnceDoNotKeepAnOverloadGoing`). Its first seconds are still refused. A trial that ended once the queue held a second of work changed nothing.
+An overload whose clients do not leave is now put on trial after two seconds (`window/trial.go`, `TestClientsThatRetryAtOnceDoNotKeepAnOverloadGoing`). Its first seconds are still refused. A trial that ended once the queue held a second of work left 746 writes a second and 23,053 retries. One that runs its time gave 1,396 and none, in one run.
 
 ## What a refusal costs
 
