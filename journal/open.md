@@ -255,7 +255,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ## Apps that get little from readers
 
-- **Where the primary stays far, a warm page from `init`'s spec [is no faster](pages-from-afar.md) than from a bare server.**
+- **Where the primary stays far, a page from `init`'s spec [is no faster](pages-from-afar.md) than from a bare server.**
 - **`init` turns no readers on,** since [automatic ones cannot see what a read does to the app's memory](bugs/automatic-readers-trusted-too-much.md#why-init-does-not-write-it). A kind that served only public responses might be safe.
 - **Live readers of a SQLite app whose `-shm` file is not declared `disposable` answer few fresh reads,** if its `health` reads the database: 12 to 21% of those that followed a write, with 12 writers, against 96% when it is declared.
   The answers are right, and the primary gives the rest. No event says why.

@@ -67,14 +67,14 @@ This is for a service whose primary has reason to stay away. The gateway's cache
 | Share what equals a file of the image, until the next release | No. An upload or a setting can replace or close it. |
 | Share it while no write request has ended | No. A background job can too, and equal bytes for two callers prove nothing of a third. |
 | Check all of a page's entries on the back of the page's own request | Not built. It saves one more trip, but the gateway cannot see that the browser's cache is warm, so the app would serve every file for every page. |
-| **At a browser's first miss, make its next requests for it** | Built. It needs no proof that a file is the same for all, since nothing is shared. |
+| At a browser's first miss, make its next requests for it | Built, and **[taken out](bugs/a-stranger-chose-a-browsers-requests.md)**. Nothing is shared, but a stranger could choose those requests. The rest of this section is about it. |
 | Also leave the token alone if a file has the bytes that it had before | Not built. It would help apps whose reads change files. But a file that changes and changes back would then break monotonic reads. |
 
-**What is proved:** the primary's app gave that response to a request with the same URL and fields, after all that the token covers had committed.
-**What is only observed:** that the browser will ask. So only responses that the app lets browsers keep are guessed, and wasted reads have a budget.
+**What was proved:** the primary's app gave that response to a request with the same URL and fields, after all that the token covers had committed.
+**What was only observed:** that the browser would ask. So only responses that the app lets browsers keep were guessed, and wasted reads had a budget.
 The first version guessed from any one browser. It would have asked for one user's pictures with the next one's cookies, and a run of 403s can get an address barred.
 
-The gateway keeps, for each file, the one that followed it. It needs no notion of a page, so it works for pages that it has never seen.
+The gateway kept, for each file, the one that followed it. It needed no notion of a page, so it worked for pages that it had never seen.
 
 The `far` rows keep the primary in London, and make a write before each load. With an empty cache, old and new side by side, medians of three:
 

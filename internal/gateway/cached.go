@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -40,7 +39,8 @@ func (v *clientRequest) serveCached(route spec.Route) bool {
 	if !v.state.hasCached.Load() || route.Write || v.svc.mayBePrivate() || !cache.IsPlainGet(v.r) {
 		return false
 	}
-	if len(v.state.cache.Variants(v.cacheKey())) == 0 {
+	variants := v.state.cache.Variants(v.cacheKey())
+	if len(variants) == 0 {
 		return false
 	}
 	req, p := v.newRequest(route)
@@ -48,21 +48,13 @@ func (v *clientRequest) serveCached(route spec.Route) bool {
 		return false
 	}
 	now := v.cfg.Clock()
-	e := v.findCached(v.cacheKey(), req, now)
-	if e != nil {
-		v.respondFromCache(e.Answer(req.Header, now), e.Static)
-	}
-	return e != nil
-}
-
-// findCached returns the entry that may answer one of this client's requests, or nil.
-func (v *clientRequest) findCached(key cache.Key, req *exchange.Request, now time.Duration) *cache.Entry {
-	for _, e := range v.state.cache.Variants(key) {
+	for _, e := range variants {
 		if e.Suits(v.cacheScope(), req.Header, now) && v.isNewEnough(e, req.Need) {
-			return e
+			v.respondFromCache(e.Answer(req.Header, now), e.Static)
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
 func (v *clientRequest) isNewEnough(e *cache.Entry, need consistency.Need) bool {
@@ -100,17 +92,14 @@ func (v *clientRequest) newFilling(req *exchange.Request) (filling, bool) {
 	case v.svc.Spec.HasInstances(): // No gateway is told when an instance takes another release.
 	case v.svc.isLearned: // Until the catalog has a release, a group that is restored can use its number again.
 	default:
-		return v.fillingAt(v.cacheKey(), req), true
+		key := v.cacheKey()
+		fetch := cache.Fetch{
+			Scope: v.cacheScope(), Header: req.Header, Static: v.isStatic,
+			Committed: req.Need.MinVersion, SentAt: v.cfg.Clock(),
+		}
+		return filling{fetch, v.state, v.svc.Tenant, key, v.state.cache.Generation(key)}, true
 	}
 	return filling{}, false
-}
-
-func (v *clientRequest) fillingAt(key cache.Key, req *exchange.Request) filling {
-	fetch := cache.Fetch{
-		Scope: v.cacheScope(), Header: req.Header, Static: v.isStatic,
-		Committed: req.Need.MinVersion, SentAt: v.cfg.Clock(),
-	}
-	return filling{fetch, v.state, v.svc.Tenant, key, v.state.cache.Generation(key)}
 }
 
 // keep waits for the whole body, and reports whether the response was fit for the cache.
@@ -126,7 +115,7 @@ func (f filling) keep(a *exchange.Answer) bool {
 // runThroughCache runs a delivery, and takes note of the app's response.
 func (v *clientRequest) runThroughCache(d *delivery) (*exchange.Answer, *problem) {
 	f, mayKeep := v.newFilling(d.req)
-	a, p := v.runOrCollect(d, &f, mayKeep)
+	a, p := d.run(v.r.Context())
 	switch {
 	case a == nil, d.req.Write:
 	case a.Status == http.StatusNotFound, a.Status == http.StatusGone:

@@ -836,6 +836,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The gateway refused requests with no overload](the-window-refused-with-no-overload.md)
 - [A neighbour's files froze an idle app](a-neighbours-files-froze-an-idle-app.md)
 - [Automatic readers trusted too much](automatic-readers-trusted-too-much.md)
+- [A stranger chose a browser's requests](a-stranger-chose-a-browsers-requests.md)
 - [Batches slowed a failover](batches-slowed-a-failover.md)
 - [A container's start could freeze its node for good](a-start-froze-its-node.md)
 - [Three scenarios broke promises that the product had kept](three-scenarios-were-wrong.md)

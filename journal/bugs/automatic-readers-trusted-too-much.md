@@ -41,7 +41,7 @@ Each has since been cured in its usual form.
 A response that leaves without a trip to the primary must drop either the request or the primary's response to it, and for some `GET` each is wrong.
 
 A client that keeps no token and changes gateways can also miss its own logout. The level allows that, but nobody who only ran `init` has chosen it.
-So `init` writes `session` and no readers, and [pages gain in other ways](../pages-from-afar.md). `auto` is one line for a tenant who knows that reads leave the app's memory alone.
+So `init` writes `session` and no readers, and [pages gain by a near primary](../pages-from-afar.md). `auto` is one line for a tenant who knows that reads leave the app's memory alone.
 
 **Tests.** `TestNoIDIsServedOnTheStrengthOfItsNeighbours`, `TestAReadThatLooksLikeALogoutEndsItsCallersAgreements`, `TestOneSampleThatDiffersEndsAllOfItsCallersAgreements`,
 `TestAFloodOfLogoutsBringsNoAgreementBack`, `TestOnlyNetChangesCount`, `TestInitWritesASpecThatFindsItsImage`.

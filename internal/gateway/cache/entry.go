@@ -60,7 +60,7 @@ func IsKeepable(a *exchange.Answer, static bool) bool {
 func NewEntry(f Fetch, a *exchange.Answer) *Entry {
 	request, terms := f.Header, TermsOf(a.Header)
 	switch {
-	case !IsKeepable(a, f.Static), MaySteer(request):
+	case !IsKeepable(a, f.Static), slices.ContainsFunc(slices.Collect(maps.Keys(request)), maySteer):
 		return nil
 	case MayHaveCredentials(request) && (f.Static || !terms.Public): // File servers say "public" behind a login too.
 		return nil

@@ -131,16 +131,6 @@ func maySteer(name string) bool {
 	return !exchange.IsOrdinary(name) && name != "Cookie" && name != "Authorization"
 }
 
-// MaySteer reports whether a request has such a field.
-func MaySteer(request http.Header) bool {
-	for name := range request {
-		if maySteer(name) {
-			return true
-		}
-	}
-	return false
-}
-
 // TrimStatic removes such fields from a request on a static route, so that its response can be kept.
 func TrimStatic(request http.Header) {
 	maps.DeleteFunc(request, func(name string, _ []string) bool { return maySteer(name) })
