@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -49,10 +50,45 @@ func (g *Gateway) IsInRotation() bool {
 	return isWatched && !g.isDraining() && !g.diskHung.Load() && g.isolation.inTouch()
 }
 
+// A load balancer takes a node back only after several checks have passed in a row. Several may be asking.
+const risesAfterChecks, risesAfter = 5, 10 * time.Second
+
+// passes is the run of health checks that have passed since the last that failed, or since the start.
+type passes struct {
+	mu          sync.Mutex
+	count       int
+	first, last time.Time
+}
+
+func (p *passes) note(passed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.last = time.Now()
+	switch {
+	case !passed:
+		p.count = 0
+	case p.count == 0:
+		p.count, p.first = 1, p.last
+	default:
+		p.count++
+	}
+}
+
+func (p *passes) haveLasted() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.count >= risesAfterChecks && p.last.Sub(p.first) >= risesAfter
+}
+
+// MayCover reports whether the node is in rotation, and has passed for so long that a load balancer is using it.
+func (g *Gateway) MayCover() bool { return g.IsInRotation() && g.passes.haveLasted() }
+
 func (g *Gateway) isDraining() bool { return g.draining.Load() || g.cfg.Directory.Draining() }
 
 func (g *Gateway) serveHealth(w http.ResponseWriter, r *http.Request) {
 	g.checkedAt.Store(new(time.Now()))
+	passed := false
+	defer func() { g.passes.note(passed) }()
 	switch {
 	case g.isDraining():
 		refusal(codeDraining, "This node is draining.").write(w, r)
@@ -63,6 +99,7 @@ func (g *Gateway) serveHealth(w http.ResponseWriter, r *http.Request) {
 	case g.cfg.IsCovered != nil && g.cfg.IsCovered():
 		refusal(codeStrained, "This node's host is slowing it, and another at its site has room for its clients.").write(w, r)
 	default:
+		passed = true
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		w.Header().Set("Cache-Control", "no-store")
 		_, _ = io.WriteString(w, "ok\n")

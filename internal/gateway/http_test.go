@@ -284,6 +284,34 @@ func TestOnlyAFitNodeThatALoadBalancerWatchesCanTakeANeighboursClients(t *testin
 	})
 }
 
+// Were it to cover sooner, its load balancer would have neither node.
+func TestANodeCoversOnlyOnceALoadBalancerHasTakenItBack(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.sites = map[id.Node]id.Site{"self": "paris", "b": "tokyo"}
+		for i, step := range []struct {
+			checks        int
+			every         time.Duration
+			fails, covers bool
+		}{
+			{checks: 20, every: time.Millisecond},
+			{checks: 1, every: risesAfter, covers: true},
+			{checks: 1, every: time.Second, fails: true},
+			{checks: risesAfterChecks - 1, every: risesAfter},
+			{checks: 1, every: risesAfter, covers: true},
+		} {
+			w.cfg.IsCovered = func() bool { return step.fails }
+			for range step.checks {
+				time.Sleep(step.every)
+				w.do(httptest.NewRequest("GET", "http://any"+HealthPath, nil))
+			}
+			if w.MayCover() != step.covers {
+				t.Errorf("after step %d, that it may cover is %t", i, !step.covers)
+			}
+		}
+	})
+}
+
 // A browser whose request has crossed a GOAWAY sends it again on a new connection, but only twice.
 func TestAStoppingNodeLeavesANewHTTP2ConnectionAlone(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {

@@ -22,7 +22,8 @@ func (n *node) openVitals() {
 		Site: n.Site, Peers: n.peers, Nodes: n.catalog.Nodes, Report: heed, Fled: &n.host.Health.Fled, Logger: n.Logger,
 	})
 	n.cover = vitals.NewCover(vitals.CoverConfig{
-		Site: n.Site, Peers: n.peers, Nodes: n.catalog.Nodes, Busy: n.vitals.Busy, InRotation: n.gateway.IsInRotation,
+		Peers: n.peers, Nodes: n.catalog.Nodes, Busy: n.vitals.Busy,
+		InRotation: n.gateway.IsInRotation, MayCover: n.gateway.MayCover,
 		Health: n.host.Health.Of, OwnChanged: &n.host.Health.OwnChanged,
 		Record: func(kind, message string) { n.events.Record("", kind, message) },
 	})

@@ -3,6 +3,7 @@ package vitals
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,6 @@ const (
 
 // CoverConfig is what a Cover works with.
 type CoverConfig struct {
-	Site  id.Site
 	Peers *peer.Mesh
 	Nodes func() []catalog.Node
 	// Health gives any node's, and OwnChanged is signalled when this node's changes.
@@ -31,8 +31,9 @@ type CoverConfig struct {
 	// Busy is the share of the processors that is in use.
 	Busy func() float64
 	// InRotation reports whether a load balancer would send this node clients, were it not covered.
-	InRotation func() bool
-	Record     func(kind, message string)
+	// MayCover reports whether one is doing so.
+	InRotation, MayCover func() bool
+	Record               func(kind, message string)
 }
 
 // Cover runs a [limp.Cover]: it finds a neighbour to take a strained node's clients, and answers such pleas.
@@ -49,10 +50,10 @@ type Cover struct {
 func NewCover(cfg CoverConfig) *Cover {
 	c := &Cover{cfg: cfg, began: time.Now()}
 	peer.HandleJSON(cfg.Peers, coverMethod, func(_ context.Context, from id.Node, plea limp.Plea) (bool, error) {
-		own, busy, inRotation := c.own(), cfg.Busy(), cfg.InRotation()
+		own, busy, mayCover := c.own(), cfg.Busy(), cfg.MayCover()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return inRotation && c.cover.Grant(time.Since(c.began), own, busy, from, plea), nil
+		return mayCover && c.cover.Grant(time.Since(c.began), own, busy, from, plea), nil
 	})
 	return c
 }
@@ -94,13 +95,22 @@ func (c *Cover) Run(ctx context.Context) {
 	}
 }
 
+// canStandIn reports whether every client that reaches one node could reach n. DNS would otherwise send some to
+// another site, or have no answer for a service that is confined to this one.
+func canStandIn(n, of catalog.Node) bool {
+	hasIPv4 := n.PublicIPv4.IsValid() || !of.PublicIPv4.IsValid()
+	hasIPv6 := n.PublicIPv6.IsValid() || !of.PublicIPv6.IsValid()
+	return n.Site == of.Site && hasIPv4 && hasIPv6 && (n.HTTPSPort != 0 || of.HTTPSPort == 0)
+}
+
 // plead asks the neighbours in turn, until one agrees.
 func (c *Cover) plead(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, limp.CoverLasts)
 	defer cancel()
-	mesh, own := c.cfg.Peers, c.own()
-	for _, n := range c.cfg.Nodes() {
-		if n.Site != c.cfg.Site || n.Name == mesh.Self() || !mesh.Alive(n.Name) {
+	mesh, own, nodes := c.cfg.Peers, c.own(), c.cfg.Nodes()
+	self := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == mesh.Self() })
+	for i, n := range nodes {
+		if self < 0 || i == self || !canStandIn(n, nodes[self]) || !mesh.Alive(n.Name) {
 			continue
 		}
 		askedAt, its := time.Since(c.began), c.cfg.Health(n.Name)
