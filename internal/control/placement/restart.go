@@ -34,6 +34,8 @@ type Restart struct {
 	StreamsWrite bool
 	// ReadsLong is set during a download, and while a long poll is too old to be run again elsewhere.
 	ReadsLong bool
+	// WritesLong is set while a write streams its response, or looks like a long poll.
+	WritesLong bool
 	// CPUs is how many processors it has lately kept busy.
 	CPUs float64
 }

@@ -15,8 +15,9 @@ func (m *Memory) Rests(now time.Time, rest time.Duration) (move, copying time.Du
 }
 
 // MayShed reports whether the app may be restarted for its node's sake. What closes streams, or takes long,
-// is worth it only if that node is overloaded.
+// is worth it only if that node is overloaded. A service with no gap for the move refuses, so that another is shed.
 func (r Restart) MayShed(overloaded bool) bool {
 	isCheap := r.Streams == 0 && r.Start+r.Stop < slowRestart
-	return !r.RunsJob && !r.StreamsWrite && (overloaded || isCheap)
+	hasGap := !r.StreamsWrite && !r.ReadsLong && !r.WritesLong
+	return !r.RunsJob && hasGap && (overloaded || isCheap)
 }

@@ -52,3 +52,14 @@ func TestATollIsNoReasonForACopy(t *testing.T) {
 	w.node("a2").Toll = 60 * time.Millisecond
 	w.expect(demand, "", "")
 }
+
+// It would be copied to the target, wait there for a gap in vain, and hold up the node's next choice meanwhile.
+func TestAServiceWithNoGapIsNotShed(t *testing.T) {
+	for restart, want := range map[placement.Restart]bool{
+		{Streams: 1}: true, {ReadsLong: true}: false, {WritesLong: true}: false, {StreamsWrite: true}: false,
+	} {
+		if restart.MayShed(true) != want {
+			t.Errorf("with %+v, that it may be shed is %t", restart, !want)
+		}
+	}
+}

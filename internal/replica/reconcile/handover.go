@@ -78,14 +78,21 @@ func (r *Reconciler) cutOff(g mover.Group, member id.Node) bool {
 		!r.reachesEnough(g, member, func(node id.Node) bool { return slices.Contains(alive, node) })
 }
 
-// drainPolicy says what a handover to that node does about long requests. To leave a crippled node is a repair.
+// drainPolicy says what a handover to that node does about long requests.
 func (r *Reconciler) drainPolicy(to mover.Node) drain.Policy {
-	plan := r.cfg.Store.Plan()
+	from := mover.Node{Site: r.cfg.Site, Health: r.cfg.Health.Of(r.cfg.Self)}
+	return policyFor(r.cfg.Store.Plan(), r.planning.Memory.Orders.Pin, from, to)
+}
+
+// policyFor lets no client block a repair. To leave a crippled node is one, and so is a flight to a neighbour,
+// which is tried in place of a flight to another site.
+func policyFor(plan mover.Plan, pin id.Site, from, to mover.Node) drain.Policy {
 	isPlanners := plan.Primary == to.Name && plan.Reason != ""
+	isRepair := from.Health.Crippled() || from.Health.Ails() && to.Site == from.Site
 	switch {
 	case plan.Forced:
 		return drain.StopOverdue
-	case isPlanners && to.Site != r.planning.Memory.Orders.Pin && !r.cfg.Health.Of(r.cfg.Self).Crippled():
+	case isPlanners && to.Site != pin && !isRepair:
 		return drain.SpareAll
 	}
 	return drain.AwaitOrGiveWay
@@ -112,7 +119,8 @@ func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) err
 		if p.Stats().LongWrites == 0 && !p.TooEarlyToFinish() && !awaitsJob && !p.SeeksGap() {
 			continue
 		}
-		if r.requests.Load() > 0 || r.survey().Interrupts(to) {
+		mustFlee := p.SeeksGap() && r.cfg.Health.Of(r.cfg.Self).Crippled()
+		if mustFlee || r.requests.Load() > 0 || r.survey().Interrupts(to) {
 			giveWay()
 		}
 		select {

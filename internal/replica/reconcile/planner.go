@@ -240,7 +240,7 @@ func (r *Reconciler) restart() placement.Restart {
 	if p := r.cfg.Leader.Primary(); p != nil {
 		restart.Streams, restart.Queued = p.Streams()+p.Connections(), p.Stats().Queued
 		restart.RunsJob, restart.StreamsWrite = p.RunsJob(), p.LateWrites() != drain.Late{}
-		restart.ReadsLong = p.LongReads() > 0
+		restart.ReadsLong, restart.WritesLong = p.LongReads() > 0, p.Stats().LongWrites > 0
 	}
 	return restart
 }
