@@ -30,11 +30,8 @@ func (n *Node) Holdings(members []*Member) []capacity.Holding {
 		}
 	}
 	holdings := make([]capacity.Holding, 0, len(members))
-	var cachedBytes int64
-	defer func() { n.cachedBytes.Store(cachedBytes) }()
 	for _, m := range members {
 		v := m.view.Load()
-		cachedBytes += v.cachedBytes()
 		h := capacity.Holding{Service: m.ID.Name, Leads: v.state == lifecycle.Leading, Awake: v.awake && v.run != nil}
 		if h.Awake { // A dozing app's memory is given up as soon as it is wanted.
 			group := v.run.driver.Status()
@@ -48,16 +45,6 @@ func (n *Node) Holdings(members []*Member) []capacity.Holding {
 		holdings = append(holdings, h)
 	}
 	return holdings
-}
-
-func (v *view) cachedBytes() int64 {
-	if v.run == nil {
-		return 0
-	}
-	if c := v.run.cache.copy.Load(); c != nil {
-		return c.DiskBytes()
-	}
-	return 0
 }
 
 // heirAmong returns the nearest voting backup of a group that is led here, which is the first to stand in a failover.
@@ -74,7 +61,7 @@ func (n *Node) heirAmong(members []driver.MemberStatus) (heir id.Node) {
 // DiskAccount is [balancer.Config.Disk]. The disk counts as full when writes are refused. It has what is free and
 // what the members take, so others' files make it smaller, and are never a reason to shed what would not help.
 func (n *Node) DiskAccount(heldBytes int64) (usedBytes, ofBytes int64) {
-	usedBytes, ofBytes = heldBytes+diskspace.WriteReserveBytes, heldBytes+n.FreeBytes()+n.cachedBytes.Load()
+	usedBytes, ofBytes = heldBytes+diskspace.WriteReserveBytes, heldBytes+n.freeBytesWithoutCaches()
 	// Retained copies give way as caches do, but take long to count.
 	if mayMatter := 4*usedBytes > ofBytes; mayMatter {
 		ofBytes += disk.UsedBytes(n.retained.Dir)

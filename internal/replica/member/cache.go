@@ -65,7 +65,26 @@ func (r *run) tickCache() {
 	}
 }
 
-func (r *run) cacheRoomBytes() int64 { return diskspace.Room(diskspace.Stock, r.FreeBytes(), 0) }
+// cacheRoomBytes leaves what the node's largest service needs for its writes, and what keeps tenants from being
+// rationed. Their writes stop long before a cache would have given way to them.
+func (m *Member) cacheRoomBytes() int64 {
+	now := cmp.Or(m.node.headrooms.Load(), &headrooms{})
+	roomBytes := diskspace.Room(diskspace.Stock, m.FreeBytes(), 0) - now.ofState
+	if len(now.byTenant) == 0 {
+		return roomBytes
+	}
+	return min(roomBytes, m.node.FreeBytes()-m.node.WantedFreeBytes()-now.ofState)
+}
+
+func (v *view) cachedBytes() int64 {
+	if v.run == nil {
+		return 0
+	}
+	if c := v.run.cache.copy.Load(); c != nil {
+		return c.DiskBytes()
+	}
+	return 0
+}
 
 // hasBetterCacheSource looks only at voters, since another may still be fetching its own copy.
 func (r *run) hasBetterCacheSource(now time.Duration) bool {

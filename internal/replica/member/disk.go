@@ -32,18 +32,21 @@ func (n *Node) ShareDisk(members []*Member) {
 	if n.ImageBytes != nil {
 		held = n.ImageBytes()
 	}
+	var cachedBytes int64
 	for _, m := range members {
 		if tenant := m.Sandbox.Tenant; tenant != "" {
 			held[tenant] += m.measureDisk()
 		}
+		cachedBytes += m.view.Load().cachedBytes()
 	}
+	n.cachedBytes.Store(cachedBytes)
 	next := &headrooms{byTenant: make(map[id.Tenant]int64, len(held))}
 	for tenant, bytes := range held {
 		next.byTenant[tenant] = diskspace.TenantHeadroomBytes(bytes)
 		next.largest = max(next.largest, next.byTenant[tenant])
 	}
 	for _, m := range members {
-		if m.Sandbox.Tenant == "" && len(held) > 0 { // only tenants have to leave room for it
+		if m.Sandbox.Tenant == "" && (len(held) > 0 || cachedBytes > 0) { // only those have to leave room for it
 			m.measureDisk()
 		}
 		next.ofState = max(next.ofState, diskspace.HeadroomBytes(m.volumeBytes))

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/partial"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -249,5 +250,32 @@ func TestATenantLeavesRoomOnASmallDiskForANeighboursLargeImage(t *testing.T) {
 	}
 	if room := fillUntilRefused(4<<30, 0, 1).node.FileRoomOf("alice"); room < 1<<30 {
 		t.Errorf("of a disk of 4 GiB, it leaves %d MiB for a neighbour's image", room>>20)
+	}
+}
+
+func TestAFullCacheStopsNoNeighbourAndIsRoomForACopy(t *testing.T) {
+	const gib = 1 << 30
+	for _, tenant := range []id.Tenant{"", "alice"} {
+		for freeBytes := int64(gib); freeBytes < 5*gib; freeBytes += gib / 4 {
+			space := &diskWith{freeBytes: freeBytes + gib/4}
+			node := &Node{Config: Config{Logger: slog.Default(), Disk: space}}
+			witness, neighbour := New(node, catalog.Service{}), New(node, catalog.Service{Tenant: tenant})
+			witness.volumeMeasured, neighbour.volumeMeasured, neighbour.volumeBytes = true, true, 2*gib
+			members := []*Member{witness, neighbour}
+			node.ShareDisk(members)
+			hadSpare := node.SpareBytes() >= 0
+
+			cachedBytes := partial.CacheBytes(0, witness.cacheRoomBytes())
+			space.freeBytes -= cachedBytes
+			node.ShareDisk(members)
+			isRefused := !diskspace.Demand{Class: diskspace.Write, StateBytes: 2 * gib}.Fits(neighbour.FreeBytes())
+			if isRefused || tenant != "" && hadSpare && node.SpareBytes() < 0 {
+				t.Errorf("a cache of %d MiB leaves tenant %q only %d", cachedBytes>>20, tenant, space.freeBytes>>20)
+			}
+			node.cachedBytes.Store(cachedBytes)
+			if roomBytes := node.RoomFor(neighbour.ID); roomBytes != space.freeBytes+cachedBytes {
+				t.Errorf("a cache of %d MiB leaves a copy only %d", cachedBytes>>20, roomBytes>>20)
+			}
+		}
 	}
 }
