@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"strings"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/requestlog"
 	"github.com/driftwell/driftwell/internal/event"
 )
@@ -34,17 +36,14 @@ func (s requestLogs) eventsOfMarks(ctx context.Context, owner requestlog.Owner) 
 	return own
 }
 
-// marksOf picks out the events that make a mark. An election is a failover unless a handover or a first deploy
-// caused it.
+// marksOf picks out the events that make a mark.
 func marksOf(events []event.Event) []Mark {
-	kinds := map[string]string{
-		"deployed": "deploy", "released": "deploy", "handover": "move", "primary-restarted": "restart",
-	}
+	kinds := map[string]string{"deployed": "deploy", "released": "deploy", "primary-restarted": "restart"}
 	marks := []Mark{}
 	for _, e := range events {
 		kind := kinds[e.Kind]
-		if e.Kind == "elected" && !isExpected(e, events) {
-			kind = "failover"
+		if e.Kind == "elected" {
+			kind = kindOfElection(e, events)
 		}
 		if kind != "" {
 			marks = append(marks, Mark{e.Time, kind, e.Message})
@@ -53,13 +52,20 @@ func marksOf(events []event.Event) []Mark {
 	return marks
 }
 
-func isExpected(election event.Event, events []event.Event) bool {
+// kindOfElection is empty for that of a first deploy. The node that handed over may be down or retired, so its event
+// is needed only where the winner's does not say, as in 0.4.0.
+func kindOfElection(election event.Event, events []event.Event) string {
+	if strings.HasSuffix(election.Message, group.ByHandover) {
+		return "move"
+	}
 	for _, e := range events {
-		isHandedOver := e.Kind == "handover" && e.Node != election.Node && e.Time.Sub(election.Time).Abs() < handoverTime
-		isFounding := e.Kind == "deployed" && e.Node == election.Node && e.Time.After(election.Time)
-		if isHandedOver || isFounding {
-			return true
+		isToWinner := e.Kind == "handover" && strings.HasSuffix(e.Message, " to "+string(election.Node))
+		switch {
+		case isToWinner && e.Time.Sub(election.Time).Abs() < handoverTime:
+			return "move"
+		case e.Kind == "deployed" && e.Node == election.Node && e.Time.After(election.Time):
+			return ""
 		}
 	}
-	return false
+	return "failover"
 }

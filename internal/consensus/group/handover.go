@@ -149,6 +149,7 @@ func (g *Group) advanceOffer() {
 	}
 	g.learnCommit(offer.last)
 	if g.self != 0 {
+		g.offeredTerm = g.term + 1
 		g.stepFrom(pb.MsgTimeoutNow, Position{}, &pb.Message{})
 		g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{})
 	}

@@ -80,6 +80,9 @@ func (f *follower) forget() {
 	f.pings.reset()
 }
 
+// ByHandover ends the message of the event "elected", if the last leader asked for that election.
+const ByHandover = ", by a handover"
+
 func (g *Group) beginLeadership() {
 	// Raft's first entry of the term is about to be stored.
 	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.commit == g.log.Last(), owesRestart: g.owesRestart(), followers: map[id.Member]*follower{}}
@@ -89,7 +92,11 @@ func (g *Group) beginLeadership() {
 	for _, m := range g.configuration.Members {
 		g.lead.followers[m.ID].presumed = true
 	}
-	g.event("elected", "%s leads in term %d", g.options.Self, g.term)
+	how := ""
+	if g.offeredTerm == g.term {
+		how = ByHandover
+	}
+	g.event("elected", "%s leads in term %d%s", g.options.Self, g.term, how)
 }
 
 // trackFollowers brings the followers into line with the configuration.
