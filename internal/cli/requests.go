@@ -93,10 +93,43 @@ func (r *requestReader) run(since time.Time, limit int, follow bool) error {
 		err = printLine(r.cmd, requestRow, "TIME", "SITE", "STATUS", "WAIT", "ROUTE", "WHY")
 	}
 	err = cmp.Or(err, r.print(found))
-	if err != nil || !follow {
+	if err != nil {
 		return err
 	}
+	if !follow {
+		note(r.cmd, "\n%s", printable(describeLongest(found)))
+		return nil
+	}
 	return keepFollowing(r.cmd, r.next, r.print)
+}
+
+// describeLongest points to the row that a complaint is most likely to be about.
+func describeLongest(found []requestlog.Entry) string {
+	e := slices.MaxFunc(found, func(a, b requestlog.Entry) int { return cmp.Compare(a.WaitMillis, b.WaitMillis) })
+	arrival := e.Time.Local().Format(timeLayout)
+	text := fmt.Sprintf("The longest of these took %s, at %s.", formatWait(e.WaitMillis), arrival)
+	if first := stagesOf(e)[0]; first.took > 0 {
+		text += fmt.Sprintf(" It waited %s for %s.", formatWait(first.took), first.awaited)
+	}
+	return text
+}
+
+type requestStage struct {
+	name, awaited string
+	took          requestlog.Millis
+}
+
+// stagesOf returns the longest first.
+func stagesOf(e requestlog.Entry) []requestStage {
+	stages := []requestStage{
+		{"forwarding", "the network, a primary, or earlier attempts", e.Stages.Forwarding},
+		{"queue", "its turn in the app, or the app's start", e.Stages.Queue},
+		{"app", "the app", e.Stages.App},
+		{"commit", "a quorum, or a copy's catching up", e.Stages.Commit},
+		{"client", "its own client, to send or take a body", e.Stages.Client},
+	}
+	slices.SortStableFunc(stages, func(a, b requestStage) int { return cmp.Compare(b.took, a.took) })
+	return stages
 }
 
 // next returns the requests that it has not returned before, even beside an error.
@@ -140,17 +173,8 @@ func (r *requestReader) print(found []requestlog.Entry) (err error) {
 
 // explainRequest gives the error, the stages that took a tenth of the wait, and what else bears on it.
 func explainRequest(e requestlog.Entry) string {
-	type stage struct {
-		name string
-		took requestlog.Millis
-	}
-	stages := []stage{
-		{"forwarding", e.Stages.Forwarding}, {"queue", e.Stages.Queue}, {"app", e.Stages.App},
-		{"commit", e.Stages.Commit}, {"client", e.Stages.Client},
-	}
-	slices.SortStableFunc(stages, func(a, b stage) int { return cmp.Compare(b.took, a.took) })
 	var longest []string
-	for _, s := range stages {
+	for _, s := range stagesOf(e) {
 		if s.took > e.WaitMillis/10 {
 			longest = append(longest, s.name+" "+formatWait(s.took))
 		}
@@ -163,7 +187,7 @@ func explainRequest(e requestlog.Entry) string {
 		parts = append(parts, fmt.Sprintf("%d attempts", e.Attempts))
 	}
 	if e.Obstacle != "" {
-		parts = append(parts, "failed at "+e.Obstacle)
+		parts = append(parts, "one attempt failed at "+e.Obstacle)
 	}
 	if e.Skipped > 0 {
 		parts = append(parts, fmt.Sprintf("%d before it were not kept", e.Skipped))

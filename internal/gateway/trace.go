@@ -64,10 +64,14 @@ type setbacks struct {
 }
 
 func (s *setbacks) note(t target, err error) {
-	s.node, s.code = t.node, "lost"
+	code := exchange.Code("lost")
 	if refused, ok := errors.AsType[*exchange.Refused](err); ok {
-		s.code = refused.Code
+		code = refused.Code
 	}
+	if code == exchange.NoReader && s.code != "" { // A witness says that to every read, which explains nothing.
+		return
+	}
+	s.node, s.code = t.node, code
 	if t.nearby {
 		s.ofNearby = s.code
 	}

@@ -42,6 +42,15 @@ func TestATraceSaysWhyARequestWasNotServedNearer(t *testing.T) {
 	}
 }
 
+func TestAWitnessDoesNotHideWhyACopyRefused(t *testing.T) {
+	var s setbacks
+	s.note(target{node: "copy", nearby: true}, &exchange.Refused{Code: exchange.Starting})
+	s.note(target{node: "witness", nearby: true}, &exchange.Refused{Code: exchange.NoReader})
+	if want := (setbacks{"copy", exchange.Starting, exchange.Starting}); s != want {
+		t.Errorf("the setbacks are %+v", s)
+	}
+}
+
 func TestATraceHasNoPathOutsideTheSpecsSites(t *testing.T) {
 	var trace Trace
 	w := newWorld(t, func(cfg *Config) {

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/requestlog"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
 // The record of requests takes this much at most, and no more than this part of the disk.
@@ -20,7 +21,8 @@ func (n *node) newRequestLog() *requestlog.Log {
 	_ = unix.Statfs(n.Dir, &system) // The node has just locked that directory.
 	return requestlog.New(requestlog.Config{
 		Dir: filepath.Join(n.Dir, "requests"), Logger: n.Logger,
-		MaxBytes: min(maxRequestLogBytes, int64(system.Blocks)*system.Bsize/requestLogShare),
+		MaxBytes:  min(maxRequestLogBytes, int64(system.Blocks)*system.Bsize/requestLogShare),
+		RoomBytes: func() int64 { return diskspace.Room(diskspace.Stock, n.host.FreeBytes(), 0) },
 		IsGone: func(owner requestlog.Owner) bool {
 			if n.catalog.Exists(owner.Service) {
 				return n.catalog.Owner(owner.Service) != owner.Tenant

@@ -21,6 +21,8 @@ const (
 	// keepFor is the age at which a file is removed, and fillFor is how long one is added to.
 	keepFor, fillFor = 7 * 24 * time.Hour, 24 * time.Hour
 	maxFileBytes     = 256 << 10
+	// leastBoundBytes lets the record say something even of a disk that is full.
+	leastBoundBytes = 2 << 20
 	// blockBytes is what the smallest file takes of the disk.
 	blockBytes = 4 << 10
 	// nameFormat has a service, its tenant, the contents and the position of the first line.
@@ -62,6 +64,8 @@ type files struct {
 	mu      sync.Mutex
 	shelves map[shelf][]file // oldest first
 	bytes   int64
+	// boundBytes is less than maxBytes on a disk that is short. It is zero until [files.growBy] is called.
+	boundBytes int64
 }
 
 func newFiles(dir string, maxBytes int64) *files {
@@ -113,8 +117,9 @@ func (f *files) put(at shelf, newest file) {
 	f.bytes += newest.diskBytes()
 }
 
-// add writes lines, whose positions rise. After an error they may be added again.
-func (f *files) add(at shelf, lines []line) error {
+// add writes lines, whose positions rise. After an error, those beyond the first saved may be added again.
+func (f *files) add(at shelf, lines []line) (saved int, _ error) {
+	total := len(lines)
 	var target file
 	if list := f.of(at); len(list) > 0 {
 		target = list[len(list)-1]
@@ -138,13 +143,24 @@ func (f *files) add(at shelf, lines []line) error {
 		f.put(at, target)
 		f.makeRoom()
 		if err != nil {
-			return err
+			return saved, err
 		}
+		saved = total - len(lines)
 		if list := f.of(at); len(list) == 0 {
 			target = file{} // It has had to go itself.
 		}
 	}
-	return nil
+	return saved, nil
+}
+
+// growBy lets the files grow by roomBytes at most. While that is negative they keep their size, and only turn over.
+func (f *files) growBy(roomBytes int64) {
+	f.load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if roomBytes >= 0 || f.boundBytes == 0 {
+		f.boundBytes = min(f.maxBytes, max(leastBoundBytes, f.bytes+max(0, roomBytes)))
+	}
 }
 
 // fileBytes keeps files small beside the bound, since room is made a file at a time.
@@ -164,7 +180,7 @@ func (f *files) makeRoom() {
 func (f *files) largest() (largest shelf, isOver bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.bytes <= f.maxBytes {
+	if f.bytes <= f.boundBytes {
 		return largest, false
 	}
 	ofTenant, ofShelf := map[id.Tenant]int64{}, map[shelf]int64{}

@@ -1,6 +1,7 @@
 package requestlog
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -36,6 +37,8 @@ type Config struct {
 	Dir string
 	// MaxBytes bounds the files. The smaller it is, the sooner busy services lose their oldest entries.
 	MaxBytes int64
+	// RoomBytes says how much more of the disk the files could take without harm to others. It may be negative.
+	RoomBytes func() int64
 	// IsGone reports whether a service is known to have been deleted. Its record is then erased.
 	IsGone func(Owner) bool
 	Logger *slog.Logger
@@ -198,14 +201,17 @@ func (l *Log) endPeriods() {
 
 // save leaves in memory what it cannot write, and tries that again the next time.
 func (l *Log) save() (failure error) {
-	for at, lines := range l.allUnsaved() {
+	unsaved := l.allUnsaved()
+	if len(unsaved) > 0 {
+		l.files.growBy(l.cfg.RoomBytes())
+	}
+	for at, lines := range unsaved {
+		done, err := len(lines), error(nil)
 		if !l.cfg.IsGone(at.owner) {
-			if err := l.files.add(at, lines); err != nil {
-				failure = err
-				continue
-			}
+			done, err = l.files.add(at, lines)
 		}
-		l.dropUnsaved(at, len(lines))
+		failure = cmp.Or(failure, err)
+		l.dropUnsaved(at, done)
 	}
 	return failure
 }

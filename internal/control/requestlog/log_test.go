@@ -22,6 +22,7 @@ var shop, noise = Owner{"alice", "shop"}, Owner{"mallory", "noise"}
 func newLog(dir string, maxBytes int64) *Log {
 	return New(Config{
 		Dir: dir, MaxBytes: maxBytes, IsGone: func(Owner) bool { return false }, Logger: slog.New(slog.DiscardHandler),
+		RoomBytes: func() int64 { return maxBytes },
 	})
 }
 
@@ -260,4 +261,42 @@ func BenchmarkNote(b *testing.B) {
 			}
 		}
 	})
+}
+
+// A disk that is full makes every write fail, and each of those gets an entry.
+func TestTheRecordDoesNotGrowOnADiskThatIsShort(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		dir := t.TempDir()
+		l := newLog(dir, 128<<20)
+		l.cfg.RoomBytes = func() int64 { return -1 }
+		for range 5 {
+			for range troubleBurst {
+				l.noteNamed(shop, Outcome{Failed: true}, "")
+			}
+			testkit.Check(t, l.save())
+			time.Sleep(time.Minute)
+		}
+		if bytes := diskBytes(dir); bytes > leastBoundBytes || bytes < leastBoundBytes/2 {
+			t.Errorf("the record takes %d bytes", bytes)
+		}
+	})
+}
+
+func TestEntriesThatWereSavedBeforeAFailureAreNotSavedAgain(t *testing.T) {
+	const count = 100
+	for blocked := 1; blocked < count; blocked++ {
+		l := newLog(t.TempDir(), 32*blockBytes)
+		for i := range count {
+			l.noteNamed(shop, Outcome{Failed: true}, strconv.Itoa(i))
+		}
+		l.files.load()
+		path := l.files.path(shelf{shop, entries}, l.services[shop].unsaved[entries][blocked].At)
+		testkit.Check(t, os.Mkdir(path, 0o700))
+		_ = l.save() // It fails if a file begins with that entry.
+		testkit.Check(t, os.Remove(path))
+		testkit.Check(t, l.save())
+		if found, _ := l.all(t, shop, Search{}); len(found) != count {
+			t.Fatalf("with a failure at entry %d, the record has %v", blocked, routes(found))
+		}
+	}
 }

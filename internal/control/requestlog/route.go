@@ -36,11 +36,12 @@ func Route(method, target string) string {
 			route = append(route, "/**"...)
 			break
 		}
+		shown := segment
 		if segment != "" && (isSecret || !isPlain(segment)) {
-			segment = hidden
+			shown = hidden
 		}
-		route = append(append(route, '/'), segment...)
-		isSecret = isSecret || leadsToSecret.MatchString(segment)
+		route = append(append(route, '/'), shown...)
+		isSecret = isSecret || leadsToSecret.MatchString(segment[:min(len(segment), 2*maxNameBytes)])
 	}
 	if names := parameterNames(query); len(names) > 0 {
 		route = append(append(route, '?'), strings.Join(names, "&")...)

@@ -19,6 +19,7 @@ func TestARouteKeepsNamesAndNothingElse(t *testing.T) {
 		"GET /users/ann@example.com":                   "GET /users/*",
 		"GET /cart;jsessionid=abc":                     "GET /*",
 		"GET /password-reset/horse/battery":            "GET /password-reset/*/*",
+		"GET /oauth2_token/horse":                      "GET /*/*",
 		"GET /a/b/c/d/e/f/g/h/i/j":                     "GET /a/b/c/d/e/f/g/h/**",
 		"GET /\x1b[2J/<img src=x>/\u202eabc/ok\n":      "GET /*/*/*/*",
 		"sEcr3t /.well-known/getUser":                  "* /.well-known/getUser",
