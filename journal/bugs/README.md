@@ -837,6 +837,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A neighbour's files froze an idle app](a-neighbours-files-froze-an-idle-app.md)
 - [Automatic readers trusted too much](automatic-readers-trusted-too-much.md)
 - [A stranger chose a browser's requests](a-stranger-chose-a-browsers-requests.md)
+- [A cache trusted the catalog, and crowded its neighbours](a-cache-trusted-the-catalog-and-crowded-its-neighbours.md)
+- [The record of requests filled a full disk, and called moves failovers](the-record-of-requests-filled-a-full-disk.md)
 - [Batches slowed a failover](batches-slowed-a-failover.md)
 - [A container's start could freeze its node for good](a-start-froze-its-node.md)
 - [Three scenarios broke promises that the product had kept](three-scenarios-were-wrong.md)
