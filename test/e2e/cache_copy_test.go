@@ -15,13 +15,17 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-func TestAnEdgeThatIsTooSmallForACopyServesReadsFromACache(t *testing.T) {
-	t.Parallel()
+func upWithSmallEdge(t *testing.T, disk string) *rig.Cluster {
 	topology := rig.Sites(120*time.Millisecond, "tokyo", "osaka", "seoul", "paris")
 	topology.RTTMillis["tokyo"]["osaka"], topology.RTTMillis["tokyo"]["seoul"] = 5, 10
 	topology.RTTMillis["osaka"]["seoul"] = 10
-	topology.Sites[3].Disk = "768MiB"
-	c := rig.Up(t, topology)
+	topology.Sites[3].Disk = disk
+	return rig.Up(t, topology)
+}
+
+func TestAnEdgeThatIsTooSmallForACopyServesReadsFromACache(t *testing.T) {
+	t.Parallel()
+	c := upWithSmallEdge(t, "768MiB")
 	seed, ballast := t.TempDir(), make([]byte, 384<<20)
 	_, _ = rand.Read(ballast) // never fails
 	c.Must(os.WriteFile(filepath.Join(seed, "ballast"), ballast, 0o644))
