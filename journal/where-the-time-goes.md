@@ -118,3 +118,8 @@ Of seven full copies, half had ended after 95 s, and the last after 170 s, again
 3. **A fifth of the slowest reads had no near copy yet.**
 4. **The node still takes 1.6 times the CPU of the app and its reader,** and a far copy 0.7 of a core. No primary was starved by more than a fifth in the stretches that were looked at, so this day does not show whether one would still collapse.
 5. **The planner moved the primary to New York for 19 s,** with 9% of the requests there, on its way from Tokyo to Paris. That cost one more stop of writes.
+
+## After the work on bad seconds
+
+**The question for separate machines.** Stalled gateways now leave their load balancer, votes are lent sooner, and the gate is shorter. Stalls were only imitated on one machine, which also cannot hold five copies of 8 GiB.
+What sets the score on real hosts now, at `session` and at `linearizable`, and what does the bare container score on such a host in the same hour?
