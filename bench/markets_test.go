@@ -69,10 +69,16 @@ func newMarketFleet(b *testing.B) *fleet {
 	return newFleet(b, c, devFaults{c})
 }
 
+// marketSpec makes the audit's read linearizable, since these clients keep no session token.
+func marketSpec() rig.Spec {
+	audit := map[string]string{"match": "GET /stalls/1", "consistency": "linearizable"}
+	return Quaystall().With(rig.Spec{"reads": []any{"GET /", audit}})
+}
+
 // newHarbour gives each market's clients one of the nodes, at random.
 func (f *fleet) newHarbour(settings rig.Spec, markets int, nodes []admin.NodeStatus) *harbour {
 	instances := rig.Spec{"key": "header X-Market", "max": markets, "rate": markets}
-	h := &harbour{fleet: f, spec: Quaystall().With(rig.Spec{"placement": "auto", "instances": instances}).With(settings)}
+	h := &harbour{fleet: f, spec: marketSpec().With(rig.Spec{"placement": "auto", "instances": instances}).With(settings)}
 	f.Deploy(h.spec, "--primary", string(nodes[0].Site))
 	random := mathrand.New(mathrand.NewPCG(1, 0))
 	for i := range markets {
@@ -204,7 +210,7 @@ func BenchmarkMarkets(b *testing.B) {
 		return slices.Compact(sites)
 	}
 	steps := numbers(b, *marketSteps)
-	single := &harbour{fleet: f, spec: Quaystall(), markets: []*market{{key: "only", home: f.nodes[0]}}}
+	single := &harbour{fleet: f, spec: marketSpec(), markets: []*market{{key: "only", home: f.nodes[0]}}}
 	f.Deploy(single.spec, "--primary", string(f.nodes[0].Site))
 	one := single.saturate(clientsOfOne)
 	f.table.Notef("one primary", "%v", one)
