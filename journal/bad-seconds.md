@@ -52,9 +52,9 @@ On shared hosts, [three quarters of the slowest requests](where-the-time-goes.md
 | A gateway | It fails its health check while it holds a neighbour's promise, of 750 ms, to pass its own (`limp/cover.go`). | Each node comparing the figures that both have told. Those are a second old, so both could fail at once, and they do not show whether a load balancer uses the neighbour. |
 | The near voter | It lends its vote after two seconds at 40%, where it needed 50% over ten. A busy service's copy is built on its neighbour. | Five voters at three sites, for [the same reasons as before](noisy-hosts.md#either-machine-of-the-near-site). |
 | A copy | Other gateways count its stalls as distance. | |
-| The primary | The same, twice over. From 40%, its flight is priced by the planner's detour and by what this service's moves have cost. | That price at any strain: 43% more moves than blind nodes make. |
+| The primary | The same, twice over. | A flight that is priced by the planner's detour and by what this service's moves have cost. It was built, and [taken out](#the-cheaper-flight-was-taken-out). |
 
-281a6441 and "placement: go to a site between two busy ones only if it stays best" ran in turn, three times each. The later program has other changes too, which lower the steady excess.
+281a6441 and "placement: go to a site between two busy ones only if it stays best" ran in turn, three times each. The later program has the cheaper flight, and other changes that lower the steady excess.
 Four clusters ran side by side, each on 8 cores of a machine that ran nothing else. Its host withheld 54, 211 and 109 s from the old runs, and 567, 49 and 26 s from the new.
 
 ```sh
@@ -89,16 +89,30 @@ go test -tags seccomp ./bench -run '^$' -benchtime 1x -state-mib 700 -load 0.3 -
 | | Mean, ms | Starved voter, % | Starved primary, % | Writes' p99, ms | Moves | Votes passed |
 |---|---|---|---|---|---|---|
 | Lending at 50% over ten seconds | 18.3 / 17.9 | 11.0 / 6.8 | 7.8 / 3.1 | 206 / 166 | 183 / 180 | 560 / 484 |
-| At 40% over two | 18.3 / 17.8 | 7.6 / 3.5 | 7.8 / 2.9 | 206 / 151 | 185 / 177 | 639 / 633 |
+| **Now:** at 40% over two | 18.3 / 17.8 | 7.6 / 3.5 | 7.8 / 2.9 | 206 / 151 | 185 / 177 | 639 / 633 |
 | At 30% | 18.3 / 17.8 | 6.3 / 2.5 | 7.6 / 3.0 | 207 / 152 | 188 / 178 | 675 / 693 |
 | At 20% | 18.3 / 17.8 | 6.1 / 1.9 | 7.6 / 3.1 | 207 / 151 | 190 / 177 | 699 / 716 |
 | At 40%, and the planner's price for every flight | 18.1 / 17.9 | 8.9 / 3.6 | 4.1 / 2.6 | 205 / 179 | 221 / 211 | 675 / 657 |
-| **Now:** that price only from 40% | 18.2 / 17.9 | 7.6 / 3.3 | 5.7 / 2.7 | 201 / **168** | 201 / 194 | 655 / 650 |
-
-**Whether cheaper flights help on real hosts is open.** On the fitted hosts they make the p99 worse. But the simulation charges each move a backlog of 10 s, which was fitted to older code, and the day above shows about one.
-With a backlog of 2 s, that price for every flight takes the p99 from 138 / 89 to 102 / 90. The commit "mover: price a flight by the planner's detour and the last move's cost" has that design.
+| That price only from 40% | 18.2 / 17.9 | 7.6 / 3.3 | 5.7 / 2.7 | 201 / 168 | 201 / 194 | 655 / 650 |
 
 A move to a region with under a quarter of the requests must now have been best for 30 s. On 24 such days that saved 3 to 6% of the moves, and the mean was the same.
+
+### The cheaper flight was taken out
+
+The simulation charges each move a backlog of 10 s, which was fitted to older code on shared hosts. The day above, on a calm host, shows about one. So a review played new days with both backlogs (`backlogOf`).
+The command is the one above, with `-seed 424200` or `515100`. Each cell has the writes' p99 in ms, without the cheaper flight from 40% and with it.
+
+| Hosts, seed and level | Backlog of 10 s | Of 2 s | Moves, at 10 s |
+|---|---|---|---|
+| Fitted, 424200, `session` | 165 → 166 | 101 → 89 | 175 → 180 |
+| `linearizable` | 184 → 185 | 101 → 89 | 196 → 206 |
+| Fitted, 515100, `session` | 166 → 173 | 104 → 93 | 175 → 184 |
+| `linearizable` | 159 → 171 | 94 → 92 | 187 → 200 |
+| Long spells, 424200, `session` | 215 → 249 | 149 → 145 | 173 → 202 |
+| `linearizable` | 244 → 272 | 168 → 159 | 216 → 237 |
+
+**The sign depends wholly on the backlog.** The only flights that were timed on shared hosts [left up to 15 s of it](open.md), and on real processes the cheaper flight came no sooner. So no gain has been shown, and a primary again sits out a burst of 45%.
+If a flight from a stalled host proves to leave 2 s, bring back "mover: price a flight by the planner's detour and the last move's cost" and "mover: use the planner's price for a flight only under a heavy strain".
 
 ## A move that nobody ordered
 

@@ -160,7 +160,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - **Between sites 10 ms apart a handover stops writes for 94 to 169 ms, where the target is 70.** Most of that is the app's own stop and start ([figures](new-primary.md)). The rules for busy targets have not been measured under load, nor at 8 GiB.
 - **Loss only on the way to a node gets no [verdict](limping.md),** since each sender sees one bad link: `TestANodeThatLosesOnlyWhatIsSentToItLimps`. `dev lose` cannot make such loss.
-- **The [rules for flights and lent votes](fleeing.md) have not run on real hosts.** Nor have [their later changes](bad-seconds.md). Under a strain of 40%, the price of a flight is a constant, though an app that is slow to start costs more. A failover still goes far while a copy has lent its vote.
+- **The [rules for flights and lent votes](fleeing.md) have not run on real hosts.** Nor have [their later changes](bad-seconds.md). The price of a flight is a constant, though an app that is slow to start costs more. A failover still goes far while a copy has lent its vote.
 - **A move at the peak can overload a node.** On [one day](main-job.md#after-cheaper-deltas-and-the-rules-for-noisy-hosts), 4,198 attempts failed around moves. All three `overloaded` events followed the flights at 15 and 1,254 s.
   Two were at the old primary's node, within a second of the handover, so its reader may have been given more reads than a starved machine could take. Nodes refused 1,353 requests.
   The rest were presumably refused by gateways: the report does not count failures by move or by cause. Why the first of those flights left a backlog for 15 s is not known.

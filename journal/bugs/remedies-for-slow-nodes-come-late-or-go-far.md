@@ -5,7 +5,8 @@
 **A failover goes far while the near copy has lent its vote** (`TestAFailoverGoesToTheNearCopyThoughItHasLentItsVote`). Only a voter can be elected.
 We tried letting no copy lend its vote. In a spell of two minutes at 70%, 141,600 simulated writes then waited for a starved voter, against under 4,720. On four noisy days, 17% more writes were starved.
 
-**Fixed: a voter that was stalled for under half of the time kept its vote.** Votes and primaries [now leave from 40%](../bad-seconds.md), and measuring hosts again spares half of the starved writes. That makes the first bug more common.
+**A voter that is stalled for under 40% of the time keeps its vote** (`TestMeasuringNoisyHostsHalvesTheStarvedWrites`).
+Measuring hosts spares under half of the starved writes. [Lending sooner still](../bad-seconds.md) makes the first bug more common, and no longer lowers the p99.
 
 **Trouble that follows the load moves it three times in 20 minutes** (`TestTroubleThatFollowsTheLoadMovesItOnce`). To bear it for ever [was the first rule](../limping.md#the-verdict), and left a second, unrelated fault unremedied.
 

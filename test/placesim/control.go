@@ -29,7 +29,6 @@ type control struct {
 	history  placement.History
 	planner  placement.Planner
 	plan     mover.Plan
-	flight   mover.Flight
 	commit   float64
 	waits    limp.Waits
 	// surveyor is nil until a new primary first looks, since it inherits none.
@@ -93,7 +92,6 @@ func (h *hosted) survey() mover.Group {
 
 func (h *hosted) reconcile() error {
 	g := h.survey()
-	g.Flight = h.control.flight
 	refuges := h.nearest(h.primary, func(m *machine) bool {
 		isRefuge := func(n mover.Node) bool { return n.Name == m.name && g.IsRefuge(n) }
 		return h.ready(m) && (m.votes || m.site == h.primary.site) && slices.ContainsFunc(g.Nodes, isRefuge)
@@ -131,9 +129,7 @@ func (h *hosted) consultPlanner(g mover.Group) {
 	for _, n := range g.Nodes {
 		situation.Nodes = append(situation.Nodes, reconcile.ForPlanner(n, c.topology, h.StateBytes))
 	}
-	outlook := c.planner.Look(situation)
-	c.flight = outlook.Flight
-	if step, due := outlook.Due(); due {
+	if step, due := c.planner.Look(situation).Due(); due {
 		c.planner.Took(situation.Now, step)
 		c.plan = step.Plan()
 	}
@@ -175,7 +171,7 @@ func (h *hosted) lead(m *machine, how placement.Kind, reason string) {
 	if how == placement.Move {
 		h.backlog = backlogOf(h.primary, m, h.rate(), h.at)
 	}
-	h.primary, h.control.surveyor, h.control.flight = m, nil, mover.Flight{}
+	h.primary, h.control.surveyor = m, nil
 	for site := range h.World.Sites {
 		h.outcome.Planner += h.service.moveWait(h.Rate(site, h.at))
 	}

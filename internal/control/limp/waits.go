@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// UsualMovePrice is the waiting that a move adds, in seconds for each request a second, if no planner knows better.
-	// For a move and the move back, a primary thus bears 100 ms on every request for 10 s, or 500 ms for 2 s.
-	UsualMovePrice = 0.5
+	// flightPrice is the waiting that a move and the move back add, in seconds for each request a second.
+	// So a primary bears 100 ms on every request for 10 s, or 500 ms for 2 s.
+	flightPrice = 1.0
 	// tollMemory is how long waiting counts. Trouble too mild to reach the price in that time is borne for good.
 	tollMemory = time.Minute
 	// Under leastRate requests a second, waits count for less, so that one slow request moves nothing.
@@ -70,14 +70,14 @@ func (t *Toll) Observe(now time.Time, w Waits, commitTrip time.Duration, strain 
 
 // PaysForFlight reports whether the clients would have been spared a flight's price by now, had the primary
 // left at the best moment, for a node at which each request waits that much too long.
-func (t *Toll) PaysForFlight(there time.Duration, price float64) bool {
+func (t *Toll) PaysForFlight(there time.Duration) bool {
 	spared := 0.0
 	for _, span := range slices.Backward(t.spans) {
 		spared += (span.wait - there).Seconds() * span.length.Seconds()
 		if spared <= 0 { // Lately, staying has been no worse.
 			return false
 		}
-		if spared >= price {
+		if spared >= flightPrice {
 			return true
 		}
 	}

@@ -34,7 +34,7 @@ func TestAPrimaryFleesOnceItsClientsHavePaidForTheMove(t *testing.T) {
 				all, slow := test.rate*int64(second), time.Duration(test.rate)*time.Duration(min(second, test.lasts))
 				waits := Waits{all, all, slow * test.queue, time.Duration(all)*trip + slow*(test.commit-trip)}
 				toll.Observe(time.Unix(int64(second), 0), waits, trip, test.strain)
-				if toll.PaysForFlight(test.there, 2*UsualMovePrice) {
+				if toll.PaysForFlight(test.there) {
 					fled = second
 				}
 			}
@@ -49,7 +49,7 @@ func TestWaitsFromBeforeTheFirstLookOrADeployCountForNothing(t *testing.T) {
 	var toll Toll
 	for second, waits := range []Waits{{1e6, 1e6, 1e6 * time.Second, 1e6 * time.Second}, {}, {10, 10, 0, 0}} {
 		toll.Observe(time.Unix(int64(second), 0), waits, 0, 0.9)
-		if toll.PaysForFlight(0, 2*UsualMovePrice) {
+		if toll.PaysForFlight(0) {
 			t.Errorf("it flees after %+v", waits)
 		}
 	}

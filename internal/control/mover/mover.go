@@ -131,8 +131,7 @@ type Group struct {
 	// Busy says that it commits often enough for a slow voter to be worth replacing at once.
 	Busy bool
 	// Toll is what the strain of the primary's node has cost its clients.
-	Toll   limp.Toll
-	Flight Flight
+	Toll limp.Toll
 	// CatalogDown says that it is no use waiting for the catalog to record a voter.
 	CatalogDown bool
 	// Broken lists the links that are not to be counted on. A new copy or a witness is put where it needs none of them, if that can be.

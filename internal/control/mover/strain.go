@@ -10,11 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/limp"
-	"github.com/driftwell/driftwell/internal/id"
 )
-
-// heavyStrain is that from which a vote or a primary is quick to leave. See journal/bad-seconds.md.
-const heavyStrain = 0.4
 
 // calmerThan reports whether n should be preferred to other, which is at the same site.
 // It takes a wide gap to bring in a new member, and a narrow one to keep it, so that noise moves no vote to and fro.
@@ -43,11 +39,11 @@ func (g Group) outdone(n Node) bool {
 }
 
 // tooStrainedToVote asks for less once a neighbour has joined to take the vote, so that it does not go to and fro.
-// It goes by the peak, which two bad seconds raise.
+// It goes by the peak, which two bad seconds raise. See journal/bad-seconds.md.
 func (g Group) tooStrainedToVote(n Node) bool {
-	const recoveredBelow = 0.25
+	const lendsFrom, recoveredBelow = 0.4, 0.25
 	standsIn := func(o Node) bool { return o.Member && o.sharesSite(n) && o.Name != n.Name }
-	return n.Health.Peak >= heavyStrain || n.Health.Peak >= recoveredBelow && slices.ContainsFunc(g.Nodes, standsIn)
+	return n.Health.Peak >= lendsFrom || n.Health.Peak >= recoveredBelow && slices.ContainsFunc(g.Nodes, standsIn)
 }
 
 // yieldsVote reports whether n leaves its site's vote to a calmer node, because every commit of leader's waits for
@@ -64,29 +60,8 @@ func (g Group) yieldsVote(n, leader Node, rtt func(Node) time.Duration) bool {
 	return holdsUpCommits(n) && (!n.HasCopy || g.sparable(n, keepsVoting))
 }
 
-// Flight is what the planner knows of the cost of leaving the primary's site. With the zero Flight, the clients are
-// taken to be at that site.
-type Flight struct {
-	// MovePrice is in seconds of waiting, for each request a second that needs the primary.
-	MovePrice float64
-	// Detours has how much longer those would wait on average with the primary at another site.
-	Detours map[id.Site]time.Duration
-}
-
-// to returns the detour by way of n, and the price of the moves. Unless n's site is about as good, there is one back.
-func (f Flight) to(n Node) (detour time.Duration, price float64) {
-	const asGood = 3 * time.Millisecond
-	detour, known := f.Detours[n.Site]
-	switch {
-	case !known:
-		return n.RTT, 2 * limp.UsualMovePrice
-	case detour <= asGood:
-		return detour, f.MovePrice
-	}
-	return detour, 2 * f.MovePrice
-}
-
 // IsRefuge reports whether the primary ails, and would do so much better at n that a move pays.
+// The clients are taken to be near the primary.
 func (g Group) IsRefuge(n Node) bool {
 	self, _ := g.node(g.Primary)
 	if sound := !n.Health.Ails() && n.Down == 0 && !g.leaving(n); !sound || !self.Health.Ails() {
@@ -96,11 +71,7 @@ func (g Group) IsRefuge(n Node) bool {
 	const margin = 3
 	here, there := limp.PrimaryDelay(self.Health.Strain), limp.PrimaryDelay(n.Health.Risk())
 	needsNoProof := self.Health.Crippled() && here-there > margin*n.RTT
-	if self.Health.Strain < heavyStrain { // A milder spell tends to fade as the primary leaves, so it must prove more.
-		g.Flight = Flight{}
-	}
-	detour, price := g.Flight.to(n)
-	return needsNoProof || g.Toll.PaysForFlight(there+detour, price)
+	return needsNoProof || g.Toll.PaysForFlight(there+n.RTT)
 }
 
 // QuorumTrip returns the round trip for which the primary's commits wait.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/limp"
-	"github.com/driftwell/driftwell/internal/id"
 )
 
 func strained(strain float64) limp.Health { return limp.Health{Strain: strain, Peak: strain} }
@@ -63,32 +62,6 @@ func TestANodeThatWouldBeAsStrainedWithTheWorkIsNoRefuge(t *testing.T) {
 		w.at("b1").Health.Forecast = forecast
 		if w.IsRefuge(*w.at("b1")) != want {
 			t.Errorf("with a forecast of %v, IsRefuge is %t", forecast, !want)
-		}
-	}
-}
-
-func TestAHeavilyStrainedPrimaryFleesAtThePlannersPrice(t *testing.T) {
-	asGood, worse := map[id.Site]time.Duration{"b": 0}, map[id.Site]time.Duration{"b": 10 * time.Millisecond}
-	for name, c := range map[string]struct {
-		strain float64
-		flight Flight
-		want   bool
-	}{
-		"with no planner":            {0.45, Flight{}, false},
-		"to a site that is as good":  {0.45, Flight{MovePrice: 0.2, Detours: asGood}, true},
-		"from a milder strain":       {0.35, Flight{MovePrice: 0.2, Detours: asGood}, false},
-		"if the app is slow to move": {0.45, Flight{MovePrice: 10, Detours: asGood}, false},
-		"if it would have to return": {0.45, Flight{MovePrice: 0.2, Detours: worse}, false},
-	} {
-		w := newWorld(t, 1, "a1", "b1", "c1")
-		w.settle()
-		w.Flight, w.at("a1").Health = c.flight, limp.Health{Strain: c.strain, Peak: c.strain, Why: "its host stalls it"}
-		for second := range int64(7) { // Each request waits 50 ms.
-			waits := limp.Waits{Requests: 100 * second, Queue: time.Duration(second) * 5 * time.Second}
-			w.Toll.Observe(time.Unix(second, 0), waits, 0, c.strain)
-		}
-		if w.IsRefuge(*w.at("b1")) != c.want {
-			t.Errorf("%s, that it flees is %t", name, !c.want)
 		}
 	}
 }

@@ -119,20 +119,6 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	return step
 }
 
-// flight prices a move to each copy, in network time. It is zero unless the primary's node is under strain.
-func (p *Planner) flight(s *survey, present *model) mover.Flight {
-	trips := present.total.trips()
-	if trips == 0 || !s.holder[s.primary].Health.Strained() {
-		return mover.Flight{}
-	}
-	f := mover.Flight{MovePrice: s.price(p.Memory.MoveCost, trips) / trips, Detours: map[id.Site]time.Duration{}}
-	here := present.primaryAt(s.primary, s.commitNow[s.primary])
-	for _, site := range s.ready {
-		f.Detours[s.Network.sites[site]] = seconds(max(present.primaryAt(site, s.commitNow[site])-here, 0) / trips)
-	}
-	return f
-}
-
 // moved notes that a move begins.
 func (m *Memory) moved(now time.Time, from, to id.Site) {
 	if now.Sub(m.LastMove) < shortestStay {

@@ -78,8 +78,6 @@ type Outlook struct {
 	MoveCost float64 `json:"move_cost,omitempty"`
 	// Steps are alternatives, the cheapest first. Taking one changes the rest.
 	Steps []Step `json:"steps"`
-	// Flight is for a primary whose node limps, which does not wait for a plan.
-	Flight mover.Flight `json:"-"`
 }
 
 // Due returns the first step that is to be taken now.
@@ -139,7 +137,6 @@ func (p *Planner) Look(situation Situation) Outlook {
 			outlook.Demand[s.Network.sites[site]] = d
 		}
 	}
-	outlook.Flight = p.flight(s, present)
 	add := p.addCopy(s, future)
 	move := p.movePrimary(s, present, soon, p.awaited(s, add))
 	for _, step := range []Step{move, dropSecond(s), p.replaceCopy(s, future), add, p.giveBack(s)} {

@@ -37,7 +37,6 @@ func (r *Reconciler) keepWatchingLimp() {
 
 func (r *Reconciler) leaveLimpingNode(ctx context.Context) error {
 	g := r.survey()
-	g.Flight = r.planning.flight
 	if g.Undrainable || !r.cfg.Awake() {
 		return nil
 	}

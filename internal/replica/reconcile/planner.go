@@ -74,8 +74,6 @@ type planning struct {
 	// denial is why the last permit was not granted.
 	denial   string
 	deniedAt time.Time
-	// flight is that of the last look.
-	flight mover.Flight
 }
 
 // load takes over the memory that the last leader left.
@@ -181,7 +179,6 @@ func (r *Reconciler) look(topology telemetry.Topology) operator.Placement {
 	seen.Outlook = p.Look(situation)
 	r.planCaches(g, topology, situation)
 	r.cfg.Demand.mu.Unlock()
-	p.flight = seen.Flight
 	_ = r.saveMemory() // the next look tries again
 	for i := range seen.Steps {
 		if step := &seen.Steps[i]; step.Waiting == "" && step.Copy.Node != "" && time.Since(p.deniedAt) < permitRenewal {
