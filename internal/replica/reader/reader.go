@@ -222,7 +222,7 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 	}
 	r.unshown = locks.History{}
 	r.schedule.noteLocks(held)
-	if r.current != nil && (isWanted || !isPlanned) || r.demand.open {
+	if r.current != nil && (isWanted || !isPlanned || r.current.rests && r.current.taken.IsFilling()) || r.demand.open {
 		r.wakeSupervisor()
 	}
 }

@@ -137,7 +137,8 @@ func (r *Reader) advanceIfDue(now time.Time) (next time.Time) {
 	}
 	if wanted, _ := r.wanted(); !wanted && !in.paused && r.spare == nil {
 		due := in.moved.Add(liveRefresh)
-		if isUnread := len(in.reads) == 0 && len(r.waiters) == 0 && now.Sub(r.lastRead) >= unreadAfter; isUnread {
+		isUnread := len(in.reads) == 0 && len(r.waiters) == 0 && now.Sub(r.lastRead) >= unreadAfter
+		if isUnread && !in.taken.IsFilling() { // A history that overflowed would end the reader (rule 5).
 			due, in.rests = in.moved.Add(unreadRefresh), true
 		} else if in.rests {
 			due = now

@@ -116,6 +116,9 @@ func (h *History) Merge(other History) {
 // Empty reports whether no write lock was taken.
 func (h History) Empty() bool { return !h.all && len(h.ranges) == 0 }
 
+// IsFilling reports whether the History could soon outgrow its bound, and become [Everything].
+func (h History) IsFilling() bool { return len(h.ranges) > maxHistory/4 }
+
 // Files returns the inodes of the ranges, unless the History is [Everything].
 func (h History) Files() (inodes []uint64, known bool) {
 	for _, l := range h.ranges {
