@@ -214,6 +214,26 @@ func TestALogoutThatDoesNotPassTheCopyEndsItsAgreements(t *testing.T) {
 	}
 }
 
+// The reader says the same, but only the primary's version ends the caller's agreements at other copies.
+func TestALogoutThatPassesACopyRaisesItsToken(t *testing.T) {
+	for _, logout := range []string{"/leave", "/forget"} {
+		onBench(t, func(b *bench) {
+			b.learn("/me")
+			recording := func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				time.Sleep(200 * time.Millisecond)
+				b.writes.Add(1)
+				return b.askPrimary(ctx, req)
+			}
+			req := &exchange.Request{Method: http.MethodGet, URI: logout, Header: headerOf("Cookie", "s=ann")}
+			answer := testkit.Must(b.server.Serve(b.Context(), req, b.version(), recording))
+			defer answer.Close()
+			if answer.Version != b.version() {
+				b.Errorf("%s has version %d, and its record %d", logout, answer.Version, b.version())
+			}
+		})
+	}
+}
+
 func TestTheClientGetsAMessageThatItsSampleTook(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.learn("/inbox")

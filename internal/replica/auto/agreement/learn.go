@@ -50,6 +50,8 @@ func (l *Learner[Answer]) Learn(c Comparison[Answer]) Lesson {
 		lesson.Trouble = ChangesFiles
 	case !agrees:
 		lesson.Trouble = Differs
+	case c.Primary.MayLogOut && !c.Read.IsStranger: // Its version has the record, which other copies go by.
+		lesson.Trouble = NotSuccess
 	case !t.isSuccess(), t.MayLogOut:
 		lesson.Trouble, lesson.Version = NotSuccess, min(c.Version, t.covering(rec.shown))
 	default:
