@@ -35,7 +35,7 @@ func (e *endpoint) offer(ctx context.Context, to sender, p parkedAnswer) bool {
 		return false
 	}
 	transport, err := openLasting(ctx, func(lasting context.Context) (*peer.Stream, error) {
-		return e.mesh.Offer(lasting, to.node, to.invitation)
+		return e.mesh.Offer(lasting, to.node, to.invitation, p.answer.Body.Len())
 	})
 	if err != nil {
 		return false

@@ -71,8 +71,18 @@ func (i *Invitation) Accept(ctx context.Context) (io.ReadWriteCloser, error) {
 }
 
 // Offer is [Mesh.Stream] for an invitation of that node's. A read gives [io.EOF] once the node has closed its end.
-func (m *Mesh) Offer(ctx context.Context, to id.Node, invitation uint64) (*Stream, error) {
-	return m.numberedStream(ctx, to, offerMethod, invitation, (*session).readyLane)
+// lengthBytes is how much will be sent, or zero if that is not known.
+func (m *Mesh) Offer(ctx context.Context, to id.Node, invitation uint64, lengthBytes int64) (*Stream, error) {
+	return m.numberedStream(ctx, to, offerMethod, invitation, laneForOffer(lengthBytes))
+}
+
+// laneForOffer lets a long download wait for a dial. It would otherwise share a connection to its end.
+func laneForOffer(lengthBytes int64) laneChoice {
+	const maxSharingBytes = 8 << 20
+	if lengthBytes > maxSharingBytes {
+		return (*session).bulkLane
+	}
+	return (*session).readyLane
 }
 
 // NumberedStream is [Mesh.Stream] for a handler that begins with [ReadNumber].

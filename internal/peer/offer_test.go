@@ -11,10 +11,10 @@ import (
 func TestOnlyTheGuestOfAnOpenInvitationMayOfferAStream(t *testing.T) {
 	c := peertest.New(t, "a", "b", "c")
 	invitation := c.Mesh("a").Invite("b")
-	if _, err := io.ReadAll(testkit.Must(c.Mesh("c").Offer(t.Context(), "a", invitation.Number))); err == nil {
+	if _, err := io.ReadAll(testkit.Must(c.Mesh("c").Offer(t.Context(), "a", invitation.Number, 0))); err == nil {
 		t.Error("another node took up the invitation")
 	}
-	offered := testkit.Must(c.Mesh("b").Offer(t.Context(), "a", invitation.Number))
+	offered := testkit.Must(c.Mesh("b").Offer(t.Context(), "a", invitation.Number, 0))
 	testkit.Must(io.WriteString(offered, "bulk"))
 	testkit.Check(t, offered.CloseWrite())
 	accepted := testkit.Must(invitation.Accept(t.Context()))
@@ -27,7 +27,7 @@ func TestOnlyTheGuestOfAnOpenInvitationMayOfferAStream(t *testing.T) {
 
 	invitation = c.Mesh("a").Invite("b")
 	invitation.Withdraw()
-	if _, err := io.ReadAll(testkit.Must(c.Mesh("b").Offer(t.Context(), "a", invitation.Number))); err == nil {
+	if _, err := io.ReadAll(testkit.Must(c.Mesh("b").Offer(t.Context(), "a", invitation.Number, 0))); err == nil {
 		t.Error("a withdrawn invitation was taken up")
 	}
 }
