@@ -53,10 +53,10 @@ In the planner's own model, with one visitor 150 ms away who opens a page every 
 | 8 s | never, **114** | 237, **53** | 77, **43** |
 
 "Never" is not within two hours. An open stream used to rule such a move out, since its client might be beside the primary, and so an app with a WebSocket on each page never came.
-Gateways now report their streams. If all are in the far region that sends the requests, they count as 3 s more of restart.
+Gateways now report their streams, [and their ends](bugs/a-closed-stream-stood-for-anothers.md). If all are in the far region that sends the requests, they count as 3 s more of restart.
 Directus, which starts in 8 s, is held back by the move's price. That assumes that requests keep arriving during the restart, as one browser's do not.
 
-**The cost:** a move ends logins that the app keeps in memory, as MediaWiki's are, and now does so for more apps.
+**The cost:** a move ends logins that the app keeps in memory, as MediaWiki's are, and now does so for more apps. A review kept that default: it was already so for any app that restarts within 2 s, and for any client with a few requests under way at once. A tenant who cannot bear it must pin the primary.
 
 ## A page's files
 
@@ -87,4 +87,4 @@ Single loads of DokuWiki, MediaWiki and Node-RED gained nothing. The first two c
 Warm pages gain nothing, as the roofline says.
 
 **Wrong guess: that the cluster was never slower than a bare server.** Node-RED's large scripts took 895 ms in place of 223. That is what it takes to dial, and a response chose the least used of eight connections for bulk, even one that had yet to be dialled.
-It now shares one that is ready while the other is dialled. That was not timed again.
+It now shares one that is ready while the other is dialled. A body of over 8 MiB still waits, or a burst of downloads would all stay on one connection. Neither was timed.

@@ -11,6 +11,7 @@ import (
 	"net/http/cookiejar"
 	"net/http/httptest"
 	"net/url"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -96,13 +97,21 @@ func (l socketListener) Accept() (net.Conn, error) {
 
 const upgradeFields = "Connection: keep-alive, Upgrade\r\nUpgrade: WebSocket\r\n"
 
-func TestThePlannerIsToldOfAStreamAsItOpens(t *testing.T) {
+func TestThePlannerIsToldOfAStreamAsItOpensAndEnds(t *testing.T) {
 	t.Parallel()
-	seen := make(chan Observation, 1)
-	openStream(t, upgradeFields, func(cfg *Config) { cfg.Observe = func(o Observation) { seen <- o } })
-	if o := <-seen; o.OpenStreams != 1 {
-		t.Errorf("%d streams are said to be open", o.OpenStreams)
+	var open atomic.Int64
+	ended := make(chan struct{})
+	s := openStream(t, upgradeFields, func(cfg *Config) {
+		cfg.CountStream = func(string) func() {
+			open.Add(1)
+			return func() { open.Add(-1); close(ended) }
+		}
+	})
+	if open.Load() != 1 {
+		t.Errorf("%d streams are said to be open", open.Load())
 	}
+	testkit.Check(t, s.conn.Close())
+	<-ended
 }
 
 func TestAWebSocketClosesWith1012BetweenFrames(t *testing.T) {

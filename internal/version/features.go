@@ -50,6 +50,8 @@ var (
 	SecretRefs = Feature{since: 5}
 	// SecuredRemains lets a deletion ask the nodes to archive what restores have left in quarantine.
 	SecuredRemains = Feature{since: 5}
+	// StreamCounts lets a gateway tell planners of its open streams, even in a report with no requests.
+	StreamCounts = Feature{since: 5}
 	// UnarchivedInstances lets a tombstone say that the archive may lack the last writes of the service's instances.
 	UnarchivedInstances = Feature{since: 5}
 	// UnreadCopies lets a follower tell its leader that no read waits for it to hear of commits.

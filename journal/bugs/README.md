@@ -839,6 +839,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A stranger chose a browser's requests](a-stranger-chose-a-browsers-requests.md)
 - [A cache trusted the catalog, and crowded its neighbours](a-cache-trusted-the-catalog-and-crowded-its-neighbours.md)
 - [The record of requests filled a full disk, and called moves failovers](the-record-of-requests-filled-a-full-disk.md)
+- [A closed stream stood for somebody else's](a-closed-stream-stood-for-anothers.md)
+- [A copy hid a logout from the others](a-copy-hid-a-logout.md)
 - [Batches slowed a failover](batches-slowed-a-failover.md)
 - [A container's start could freeze its node for good](a-start-froze-its-node.md)
 - [Three scenarios broke promises that the product had kept](three-scenarios-were-wrong.md)

@@ -47,7 +47,7 @@ type Count struct {
 	Demand
 	// Delay is the seconds that they waited in all, less the round trips of those that needed the primary.
 	Delay float64 `json:"delay,omitempty"`
-	// Streams is how many were open there as the last ended. A node of 0.4.0 says none, which only keeps a primary still.
+	// Streams is how many were open there at the time of the report.
 	Streams int `json:"streams,omitempty"`
 }
 

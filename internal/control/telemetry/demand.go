@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // DemandMethod gives a node a [DemandReport], and has no reply.
@@ -50,8 +51,6 @@ type Attempt struct {
 	Answered bool
 	// Took is how long it took, and Trip is the round trip to the primary within that.
 	Took, Trip time.Duration
-	// OpenStreams counts the service's at the gateway as it ended.
-	OpenStreams int
 }
 
 // kind returns a count of one.
@@ -75,6 +74,8 @@ type Demand struct {
 
 	mu       sync.Mutex
 	services map[string]*serviceDemand
+	// streams counts those that are open, and outlasts a report.
+	streams map[string]int
 }
 
 type serviceDemand struct {
@@ -88,15 +89,7 @@ type serviceDemand struct {
 func (t *Demand) Count(a Attempt) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := t.services[a.Service]
-	if s == nil {
-		if t.services == nil {
-			t.services = map[string]*serviceDemand{}
-		}
-		s = new(serviceDemand)
-		t.services[a.Service] = s
-	}
-	s.answered.Streams = a.OpenStreams
+	s := t.toReport(a.Service)
 	if a.Answered {
 		s.answered.Demand = s.answered.Plus(a.kind())
 		s.answered.Delay += min(max(a.Took-a.Trip, 0), maxDelay).Seconds()
@@ -108,8 +101,44 @@ func (t *Demand) Count(a Attempt) {
 	}
 }
 
-// Run reports until ctx ends. It sends nothing for a service without requests, and
-// a report that is lost is not sent again.
+// toReport has the next report cover a service. The caller holds t.mu.
+func (t *Demand) toReport(service string) *serviceDemand {
+	s := t.services[service]
+	if s == nil {
+		if t.services == nil {
+			t.services = map[string]*serviceDemand{}
+		}
+		s = new(serviceDemand)
+		t.services[service] = s
+	}
+	s.answered.Streams = t.streams[service]
+	return s
+}
+
+// CountStream notes a stream at this node's gateway, until ended is called.
+// Its end is reported too, or the planner would take somebody else's stream for it.
+func (t *Demand) CountStream(service string) (ended func()) {
+	if !t.Peers.Gate().Allows(version.StreamCounts) {
+		return func() {}
+	}
+	t.addStreams(service, 1)
+	return func() { t.addStreams(service, -1) }
+}
+
+func (t *Demand) addStreams(service string, change int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.streams == nil {
+		t.streams = map[string]int{}
+	}
+	t.streams[service] += change
+	if t.toReport(service).answered.Streams == 0 {
+		delete(t.streams, service)
+	}
+}
+
+// Run reports until ctx ends. It sends nothing for a service that has had no request, nor a stream's end.
+// A report that is lost is not sent again.
 func (t *Demand) Run(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()

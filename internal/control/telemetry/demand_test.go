@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/peertest"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -58,6 +59,27 @@ func (c *counting) expectWrites(t *testing.T, tokyo, paris float64) {
 	t.Helper()
 	if c.requests["tokyo"].Writes != tokyo || c.requests["paris"].Writes != paris {
 		t.Errorf("counted %+v, want %g writes in Tokyo and %g in Paris", c.requests, tokyo, paris)
+	}
+}
+
+func TestAStreamsEndIsReportedThoughNoRequestFollows(t *testing.T) {
+	gateway := newCounting().gateways["tokyo"]
+	gateway.Peers = peertest.New(t, "self").Mesh("self")
+	expect := func(want int) {
+		t.Helper()
+		count, ok := gateway.takeReports(time.Second)["member"].Counts["shop"]
+		if !ok || count.Streams != want {
+			t.Errorf("reported: %v, with %d streams in place of %d", ok, count.Streams, want)
+		}
+	}
+	ended := gateway.CountStream("shop")
+	expect(1)
+	gateway.Count(Attempt{Service: "shop", Answered: true})
+	expect(1)
+	ended()
+	expect(0)
+	if len(gateway.takeReports(time.Second))+len(gateway.streams) > 0 {
+		t.Error("the service is still remembered")
 	}
 }
 
