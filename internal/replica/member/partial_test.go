@@ -47,6 +47,22 @@ func TestAPartialCopyGivesUpTheDiskThatTheFullOneNeeds(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEarlyPartialCopyThatHasFailedMakesWayForAnother(t *testing.T) {
+	for _, c := range []struct{ isEarly, fails bool }{{true, true}, {true, false}, {false, true}} {
+		r, attempt := fetching(t, 1<<40)
+		if c.isEarly {
+			attempt.early = r.partial.Load()
+		}
+		if c.fails {
+			r.partial.Load().Close()
+		}
+		r.noteProgress(attempt, transfer.Progress{TotalBytes: 1 << 30})
+		if makesWay := r.partial.Load() == nil; makesWay != (c.isEarly && c.fails) {
+			t.Errorf("%+v: that it makes way is %t", c, makesWay)
+		}
+	}
+}
+
 func TestACopyIsNotStalledWhileItTakesBlocksFromThePartialOne(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		r, attempt := fetching(t, 1<<40)
