@@ -155,6 +155,8 @@ These are seeds 1 and 2, under reserving.
 
 ## What is left
 
+- **The simulated tables predate [three limits on shedding](bugs/nodes-shed-what-planners-wanted.md).**
+- **A quiet service may still go to and fro for memory,** by the code. If it has nearly all of a node's CPU but under 0.02 cores, it may be shed, and pays no toll to return.
 - **The markets on 32 machines, and a site's loss on 70, have not been run again.** The first is `make bench-instances` with `-market-settle 3m`, since the first move comes after about 45 s.
 - **Witnesses are booked, but never shed.** With many small commits, backups and witnesses took about a third of all the CPU.
   A write at one of many instances also costs the nodes about three times what it does at one primary, which no placement changes.

@@ -841,6 +841,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The record of requests filled a full disk, and called moves failovers](the-record-of-requests-filled-a-full-disk.md)
 - [A closed stream stood for somebody else's](a-closed-stream-stood-for-anothers.md)
 - [A copy hid a logout from the others](a-copy-hid-a-logout.md)
+- [Nodes shed what planners wanted where it was](nodes-shed-what-planners-wanted.md)
 - [Batches slowed a failover](batches-slowed-a-failover.md)
 - [A container's start could freeze its node for good](a-start-froze-its-node.md)
 - [Three scenarios broke promises that the product had kept](three-scenarios-were-wrong.md)

@@ -48,6 +48,18 @@ func newAtlas(network *placement.Network, nodes []catalog.Node) atlas {
 
 func (a atlas) site(node id.Node) id.Site { return a.nodes[node].Site }
 
+// isSpare reports whether the primary has f nearer backups. The planner then keeps that copy for the sake of its site.
+func (a atlas) isSpare(g Group, node id.Node) bool {
+	distance := func(n id.Node) time.Duration { return a.network.RTT(a.site(g.Primary), a.site(n)) }
+	nearer := 0
+	for _, other := range g.Copies {
+		if other != g.Primary && distance(other) < distance(node) {
+			nearer++
+		}
+	}
+	return node != g.Primary && nearer >= g.F
+}
+
 // member describes the group for the shedder of one of its nodes.
 func (a atlas) member(g Group, self id.Node, demand capacity.Demand, runsApp bool) capacity.Member {
 	memory, from := g.Memory(), capacity.Placement{Primary: g.Primary, Backup: self}
@@ -73,7 +85,7 @@ func (a atlas) member(g Group, self id.Node, demand capacity.Demand, runsApp boo
 	m.Placement = from
 	wasToPrimary, wasToBackup := trips(from.Primary, from.Backup)
 	servesReads := runsApp && g.Primary != self
-	keepsSite := servesReads || memory.Orders.Holds(a.site(self))
+	keepsSite := servesReads || a.isSpare(g, self) || memory.Orders.Holds(a.site(self))
 	m.Allows = func(to capacity.Placement, target id.Node) bool {
 		toPrimary, toBackup := trips(to.Primary, to.Backup)
 		isNear := toPrimary <= max(wasToPrimary, capacity.MaxDetour) && toBackup <= max(wasToBackup, capacity.MaxDetour)

@@ -37,7 +37,7 @@ type Move struct {
 	Service  string
 	From, To Placement
 	Target   id.Node
-	// Gain is the negative of its [Cost].
+	// Gain is at most the negative of its [Cost].
 	Gain float64
 }
 
@@ -66,11 +66,23 @@ func (m Member) BestMove(now time.Duration, v View, off id.Node, neighbours []id
 			continue
 		}
 		to.Delay = m.Delay(to.Primary, to.Backup)
-		if gain := -Cost(v, m.Demand, from, to); gain > best.Gain {
+		if gain := m.gain(v, to, off, target); gain > best.Gain {
 			best, found = Move{m.Service, from, to, target, gain}, true
 		}
 	}
 	return best, found
+}
+
+// gain is the negative of a move's [Cost], without the gains for which the planner might only undo it.
+func (m Member) gain(v View, to Placement, off, target id.Node) float64 {
+	// The planner sees all of the demand, so it alone shortens delays.
+	to.Delay = max(to.Delay, m.Placement.Delay)
+	gain := -Cost(v, m.Demand, m.Placement, to)
+	// It would also put a copy back on any disk that is not filled.
+	if !to.holds(off) && v[target].Site != v[off].Site && !v.WouldFill(off, Demand{}) {
+		gain += v[off].rise(Charge{Uses: Resources{DiskBytes: m.Demand.Backup.DiskBytes}}, Charge{})
+	}
+	return gain
 }
 
 // canCompare is false if the target would seem to have room only because what it has is not priced.

@@ -18,6 +18,8 @@ func (g Group) Relieve(off, target Node, reason string) (plan Plan, refusal stri
 		plan = Plan{Primary: target.Name, Reason: reason}
 	case slices.ContainsFunc(g.Nodes, isBeside):
 		return plan, "the target's site has a copy already"
+	case !g.roomForCopy() && g.MaxCopies > g.F+1: // With only f+1 allowed, it could otherwise never move.
+		return plan, "the service has all the copies that its spec allows"
 	case off.Name == g.Primary:
 		plan = Plan{Add: target.Name, Primary: target.Name, Replaces: off.Name, Reason: reason}
 	default:

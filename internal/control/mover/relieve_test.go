@@ -82,3 +82,16 @@ func TestANewBackupPassesOverACrowdedNodeOnlyForOneNearEnough(t *testing.T) {
 	w.Crowding = func(id.Node) time.Duration { return time.Hour }
 	w.expect("a1:P b1:V c1:W")
 }
+
+func TestAReliefPassesTheLimitOnCopiesOnlyIfThatAllowsNoSpare(t *testing.T) {
+	w := newWorld(t, 1, "a1", "a2", "b1", "c1", "d1")
+	w.MaxCopies = 3
+	w.ask(AddCopyAt, "d")
+	w.expect("a1:P b1:V c1:W d1:C")
+	if w.relieve("a1", "a2") == "" {
+		t.Error("a fourth copy may begin")
+	}
+	if refusal := w.relieve("a1", "b1"); refusal != "" {
+		t.Errorf("a handover is refused: %s", refusal)
+	}
+}
