@@ -11,8 +11,8 @@ import (
 
 // A store may end a burst of writes by truncating the file to the size that it has. For the view to take that in order,
 // the app would have to wait until the whole burst had been read from the log. But such a call is only a touch: it
-// moves the file's times and nothing else. So it is answered at once, and the times follow with the log. Nothing rests
-// on that, since a cut compares the times of every file that has been open for writing with the kernel's.
+// moves the file's times and nothing else. So it is answered at once, and the times follow with the log. If the file
+// has left the log by then, the next cut finds them, as it compares the file's times with the kernel's.
 
 // touches is safe for concurrent use, and never waits for the log.
 type touches struct {
@@ -58,10 +58,11 @@ func (fs *fileSystem) takeAsTouch(in *fuse.SetAttrIn, out *fuse.AttrOut) bool {
 		return false
 	}
 	attr, err := fs.view.GetAttr(inode)
-	if err != nil || attr.Size > kernels.Size || fs.err() != nil {
+	update := fs.attrUpdate(in, 0)
+	clockWentBack := update.Ctime < attr.Ctime // It would then seem to have been overtaken.
+	if err != nil || attr.Size > kernels.Size || clockWentBack || fs.err() != nil {
 		return false
 	}
-	update := fs.attrUpdate(in, 0)
 	t.with(func() {
 		if t.due == nil {
 			t.due = map[volume.Inode]volume.Update{}
@@ -75,11 +76,12 @@ func (fs *fileSystem) takeAsTouch(in *fuse.SetAttrIn, out *fuse.AttrOut) bool {
 	return true
 }
 
-// applyTouches leaves out any that a later write has overtaken.
+// applyTouches leaves out any that a later write has overtaken. An equal ctime may be from earlier in the same tick,
+// and come with any mtime.
 func (l *writeLog) applyTouches(due map[volume.Inode]volume.Update) {
 	for inode, touch := range due {
 		attr, err := l.fs.view.GetAttr(inode)
-		if f := l.files[inode]; f != nil && f.logged && err == nil && attr.Ctime < touch.Ctime {
+		if f := l.files[inode]; f != nil && f.logged && err == nil && attr.Ctime <= touch.Ctime {
 			l.fs.status(l.fs.setTimes(inode, touch.Mtime, touch.Ctime))
 		}
 	}
