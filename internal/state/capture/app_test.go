@@ -145,6 +145,12 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		}
 		go handOver(p.fds[0], p.fds[1])
 		return nil
+	case "handOverRanges": // the same, with fcntl's on both
+		if err := setWholeLock(p.fds[0], unix.F_WRLCK); err != nil {
+			return err
+		}
+		go handOverRanges(p.fds[0], p.fds[1])
+		return nil
 	case "mkdir":
 		return unix.Mkdir(c.Path, c.Mode)
 	case "mknod":

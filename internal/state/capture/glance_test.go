@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -65,6 +67,32 @@ func TestAGlanceLeavesAFileWithAnAbsentPageToTheFlusher(t *testing.T) {
 		t.Error("a glance copied pages that the kernel has never had")
 	}
 	p.commitAndCompare()
+}
+
+func TestAGlanceCopiesNoPageThatTheKernelIsDroppingOrFilling(t *testing.T) {
+	t.Parallel()
+	p := startGlancing(t)
+	want := testkit.Must(readFile(p.head, "shm"))
+	p.must(call{Op: "writeback", Slot: 1})
+	var done atomic.Bool
+	var glancing sync.WaitGroup
+	defer glancing.Wait()
+	defer done.Store(true)
+	glancing.Go(func() {
+		for !done.Load() {
+			p.flushMu.Lock()
+			copies, ok := p.glancing.copy(p.copied)
+			isRight := !ok || !slices.ContainsFunc(copies, func(c flusher.Copy) bool { return !bytes.Equal(c.Data, want) })
+			p.flushMu.Unlock()
+			if !isRight {
+				t.Error("a copy has bytes that the file never had")
+				return
+			}
+		}
+	})
+	for range 300 {
+		p.must(call{Op: "evict", Slot: 1}, call{Op: "read", Slot: 1, Len: int64(len(want))})
+	}
 }
 
 func TestATruncationThatKeepsTheSizeOnlyMovesTheTimes(t *testing.T) {
