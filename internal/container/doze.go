@@ -4,8 +4,13 @@ package container
 // workers silent for hours, and kill them as they take their first request.
 
 import (
+	"cmp"
 	"errors"
+	"maps"
+	"slices"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/fair"
 )
 
 // Doze is [Container.RunEarly], but the app's memory is not sampled until [Container.Rouse].
@@ -54,4 +59,34 @@ func (c *Container) Footprint() Footprint {
 func (ts *tenants) lacksProcesses(t *tenant) bool {
 	shares := ts.runtime.Shares.Processes
 	return ts.runtime.limits && (2*t.cgroup.Tasks() > shares.Each || 2*ts.cgroup.Tasks() > shares.All)
+}
+
+// overdrawn is [fair.Overdrawn], but judges the apps that serve as if none dozed. Those have only what is left.
+func overdrawn(found holdings, share fair.Share) map[*Container]fair.Overdraft {
+	dozers := map[*Container]int64{}
+	for _, containers := range found {
+		for c, held := range containers {
+			if c.dozes.Load() {
+				dozers[c] = held
+				delete(containers, c)
+			}
+		}
+	}
+	excess := fair.Overdrawn(found, share)
+	sums, total := map[*tenant]int64{}, int64(0)
+	for t, containers := range found {
+		for _, held := range containers {
+			sums[t], total = sums[t]+held, total+held
+		}
+	}
+	smallerFirst := func(a, b *Container) int { return cmp.Compare(dozers[a], dozers[b]) }
+	for _, c := range slices.SortedFunc(maps.Keys(dozers), smallerFirst) {
+		t, held := c.tenant, dozers[c]
+		if sums[t]+held > share.Each || total+held > share.All {
+			excess[c] = fair.Overdraft{Share: share, TenantBytes: sums[t] + held, TotalBytes: total + held}
+		} else {
+			found[t][c], sums[t], total = held, sums[t]+held, total+held
+		}
+	}
+	return excess
 }

@@ -39,3 +39,22 @@ func TestADozingAppSaysWhenItsTenantNeedsItsMemory(t *testing.T) {
 		t.Error("it does not give way")
 	}
 }
+
+func TestNoAppThatServesIsStoppedForADozersScratchFiles(t *testing.T) {
+	for _, dozersTenant := range []string{"alice", "bob"} {
+		t.Run(dozersTenant, func(t *testing.T) {
+			s := newStreet(t, func(rt *Runtime) { rt.Shares.ScratchBytes = 160 * mib })
+			filler := func(tenant string, scratchBytes int64) Config {
+				config := of(tenant, "fill", "/cache/file", "echo", ":80")
+				config.Scratch, config.Resources.ScratchBytes = []string{"/cache"}, scratchBytes
+				return config
+			}
+			dozing := s.doze(filler(dozersTenant, 80*mib))
+			serving := s.settle(filler("alice", 140*mib))
+			if s.oneEnds("of scratch files", serving, dozing) != dozing {
+				t.Fatal("the app that serves was stopped")
+			}
+			s.wentOn(serving)
+		})
+	}
+}

@@ -4,7 +4,6 @@ package container
 // it cannot limit their sockets at all. Nor can it limit the sum of their scratch disks, which are sparse. So the runtime watches these, and stops the containers that are at fault.
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -98,7 +97,7 @@ func (ts *tenants) checkScratch() {
 	if all := ts.runtime.Shares.ScratchBytes; time.Since(ts.scratchStoppedAt) > freedWithin {
 		ts.scratchRoom = min(all, max(takenBytes+ts.runtime.SpareDisk(), all/leastRoomPart))
 	}
-	for c, overdraft := range fair.Overdrawn(found, fair.Share{Each: ts.scratchRoom, All: ts.scratchRoom}) {
+	for c, overdraft := range overdrawn(found, fair.Share{Each: ts.scratchRoom, All: ts.scratchRoom}) {
 		ts.stopForScratch(c, overdraft.Explain("scratch files"))
 	}
 }
@@ -172,12 +171,12 @@ func (ts *tenants) resetDialed(running holdings, share fair.Share) {
 			c.uncharged.weighDialed(held[t])
 		}
 	}
-	overdrawn := fair.Overdrawn(held, share)
-	for conn := range overdrawn {
+	excess := fair.Overdrawn(held, share)
+	for conn := range excess {
 		conn.Reset()
 	}
-	if len(overdrawn) > 0 {
-		ts.runtime.logger.Warn("reset connections on which tenants' apps left too much unread", "connections", len(overdrawn))
+	if len(excess) > 0 {
+		ts.runtime.logger.Warn("reset connections on which tenants' apps left too much unread", "connections", len(excess))
 	}
 }
 
@@ -214,19 +213,9 @@ func (ts *tenants) bar(t *tenant) {
 }
 
 func (ts *tenants) stopOverdrawn(found holdings, share fair.Share, resource string) {
-	for c, overdraft := range fair.Overdrawn(found, share) {
-		ts.stop(cmp.Or(dozerBeside(c, found), c), overdraft.Explain(resource))
+	for c, overdraft := range overdrawn(found, share) {
+		ts.stop(c, overdraft.Explain(resource))
 	}
-}
-
-// dozerBeside returns an app of c's tenant that dozes and holds some of the resource, and so should go first, or nil.
-func dozerBeside(c *Container, found holdings) *Container {
-	for other, held := range found[c.tenant] {
-		if other.dozes.Load() && held > 0 && !c.dozes.Load() {
-			return other
-		}
-	}
-	return nil
 }
 
 func (ts *tenants) stop(c *Container, reason string) {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-
-	"github.com/driftwell/driftwell/internal/fair"
 )
 
 // terminals counts those of one container. It is safe for concurrent use.
@@ -50,7 +48,7 @@ func (ts *tenants) checkTerminals() {
 		}
 		return count
 	})
-	for c, overdraft := range fair.Overdrawn(found, share) {
+	for c, overdraft := range overdrawn(found, share) {
 		ts.stop(c, fmt.Sprintf("its tenant had %d terminals at this node, where each may have %d, and all %d",
 			overdraft.TenantBytes, share.Each, share.All))
 	}

@@ -51,7 +51,7 @@ func (ts *tenants) checkThrashing() {
 			}
 		}
 		if limitBytes > 0 && thrashes(t.cgroup, sum, limitBytes) {
-			for c := range fair.Overdrawn(holdings{t: containers}, fair.Share{Each: sum - 1, All: sum - 1}) {
+			for c := range overdrawn(holdings{t: containers}, fair.Share{Each: sum - 1, All: sum - 1}) {
 				stop(c)
 			}
 		}
