@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -70,13 +72,26 @@ func (k *Keeper) Finish(ctx context.Context, c *catalog.Catalog) (Status, error)
 	if s, err := k.Status(ctx, c); err != nil || s.Finished() {
 		return s, err
 	}
-	err := c.RaiseVersion(ctx, version.Newest, func(stored []catalog.Node) error {
-		return Status{Older: k.older(c, stored)}.Objection()
-	})
-	if err != nil {
-		return Status{}, err
+	for until := time.Now().Add(k.config.RegisterPatience); ; {
+		var older []id.Node
+		err := c.RaiseVersion(ctx, version.Newest, func(stored []catalog.Node) error {
+			older = k.older(c, stored)
+			return Status{Older: older}.Objection()
+		})
+		if err == nil {
+			return k.Status(ctx, c)
+		}
+		areAllUpgraded := len(older) > 0 && len(slices.DeleteFunc(older, k.greetsAsUpgraded)) == 0
+		if !areAllUpgraded || time.Now().After(until) || !notify.Sleep(ctx, registerPoll) {
+			return Status{}, err
+		}
 	}
-	return k.Status(ctx, c)
+}
+
+const registerPoll = 100 * time.Millisecond
+
+func (k *Keeper) greetsAsUpgraded(node id.Node) bool {
+	return k.config.Peers.Alive(node) && k.config.Peers.Speaks(node) >= version.Newest
 }
 
 // older returns the nodes that are not known to run this program or a later one. It goes by etcd's records, if it is

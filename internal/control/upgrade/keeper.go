@@ -33,6 +33,8 @@ const (
 
 // Config holds the parts of a node that a [Keeper] works with.
 type Config struct {
+	// RegisterPatience is how long Finish waits for a node that is up with the new program to tell the catalog so.
+	RegisterPatience time.Duration
 	// Peers has the gate that the Keeper raises.
 	Peers *peer.Mesh
 	// Save puts a version on the node's disk, from which the gate starts next time.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
@@ -20,9 +21,10 @@ import (
 )
 
 type cluster struct {
-	t       *testing.T
-	etcd    *controltest.Cluster
-	network *peertest.Cluster
+	t        *testing.T
+	etcd     *controltest.Cluster
+	network  *peertest.Cluster
+	patience time.Duration
 }
 
 type node struct {
@@ -37,7 +39,7 @@ type node struct {
 
 func newCluster(t *testing.T, names ...id.Node) *cluster {
 	t.Parallel()
-	return &cluster{t, controltest.NewCluster(t, 1), peertest.NewAt(t, version.Oldest, names...)}
+	return &cluster{t, controltest.NewCluster(t, 1), peertest.NewAt(t, version.Oldest, names...), 0}
 }
 
 // registerOld lists a node as the previous release does.
@@ -52,7 +54,7 @@ func (c *cluster) registerOld(name id.Node) {
 func (c *cluster) open(name id.Node) *node {
 	n := &node{config: c.etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Protocol: version.Newest})}
 	n.Keeper = upgrade.NewKeeper(upgrade.Config{
-		Peers: c.network.Mesh(name), Logger: slog.New(slog.DiscardHandler),
+		Peers: c.network.Mesh(name), Logger: slog.New(slog.DiscardHandler), RegisterPatience: c.patience,
 		Outdated: func(error) { n.outdated.Store(true) },
 		Save: func(v version.Cluster) error {
 			if n.diskFails.Load() {
@@ -141,6 +143,26 @@ func TestAnUpgradeFinishesOnlyWhenToldAndWithEveryNode(t *testing.T) {
 	if slices.ContainsFunc(nodes, func(n *node) bool { return !n.isAtNewest() }) {
 		t.Error("the command has returned before every node had saved the version")
 	}
+}
+
+func TestAnUpgradeWaitsForANodeThatIsUpAndHasYetToRegister(t *testing.T) {
+	c := newCluster(t, "a", "b")
+	c.patience = time.Minute
+	c.registerOld("b")
+	a, b := c.upgraded("a")[0], c.open("b")
+	testkit.Check(t, c.network.Mesh("a").Await(t.Context(), "b"))
+	finished := make(chan error)
+	go func() {
+		_, err := a.Finish(t.Context(), a.catalog)
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		t.Fatalf("it has ended with %v, though the catalog has the old record", err)
+	case <-time.After(300 * time.Millisecond):
+	}
+	c.connect(b)
+	testkit.Check(t, <-finished)
 }
 
 func TestANodeThatHasGoneBackHoldsTheUpgradeUp(t *testing.T) {
