@@ -825,6 +825,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Names of litter hid data](litter-hid-data.md)
 - [A save missed a record that was already shown](a-save-missed-a-record-that-was-shown.md)
 - [A dozing app had not saved](a-dozing-app-had-not-saved.md)
+- [A dozing app was taken for one that had just been launched](a-dozer-was-taken-for-a-fresh-start.md)
+- [An app that served was stopped for the scratch files of one that dozed](an-app-was-stopped-for-dozers-scratch.md)
+- [`upgrade finish` called a node older that had just been upgraded](an-upgraded-node-was-called-older.md)
 - [A wake waited until it was refused](a-wake-waited-until-it-was-refused.md)
 - [A sick app looked well](a-sick-app-looked-well.md)
 - [Load passed for sickness](load-passed-for-sickness.md)

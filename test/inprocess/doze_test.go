@@ -1,11 +1,13 @@
 package inprocess
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -116,6 +118,43 @@ func TestASaveOutlivesWhateverEndsADoze(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestNoPrimaryTakesOverADozerThatHasComeToHarm(t *testing.T) {
+	t.Parallel()
+	write, loseWorker := func(p *process) { p.mount.cachedChanges.Add(1) }, func(p *process) { p.exits.Add(1) }
+	for name, test := range map[string]struct {
+		befall   func(*process)
+		isHarmed bool
+	}{
+		"it writes":              {write, false},
+		"a process ends":         {loseWorker, false},
+		"a process ends at work": {func(p *process) { write(p); loseWorker(p) }, true},
+		"its mount fails": {func(p *process) {
+			p.mount.mu.Lock()
+			defer p.mount.mu.Unlock()
+			p.mount.err = syscall.ENOSPC
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := &polled{cluster: newCluster(t, 1, 3), spec: specWith(sleepToDoze, "")}
+				c.spec.Readers, c.spec.Health = spec.ReadersLive, ""
+				c.create(c.spec)
+				c.findRoles()
+				c.awaitDoze()
+				here := c.primary.platform
+				here.mu.Lock()
+				dozing := here.lastPrimary
+				here.mu.Unlock()
+				test.befall(dozing)
+				c.timeBooking()
+				if wasRoused := !dozing.dozes.Load(); wasRoused == test.isHarmed {
+					t.Errorf("it was roused: %t", wasRoused)
+				}
+			})
+		})
 	}
 }
 

@@ -1,10 +1,12 @@
 package inprocess
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // newAtRest returns a cluster whose service has long been asleep.
@@ -67,4 +69,37 @@ func TestARequestDoesNotWaitForASleepingLeaderToLinger(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No request comes meanwhile, since one would end all excuses.
+func TestASleepingGroupHasOneLeaderAfterAnyBriefCuts(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		c, random := newAtRest(t), rand.New(rand.NewPCG(seed, 0))
+		for range 6 {
+			var cut [][2]*machine
+			for _, from := range c.machines {
+				for _, to := range c.machines {
+					if from != to && random.IntN(3) == 0 {
+						cut = append(cut, [2]*machine{from, to})
+						c.sever(from, to, true)
+					}
+				}
+			}
+			for _, link := range cut {
+				time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+				c.sever(link[0], link[1], false)
+			}
+			time.Sleep(30 * time.Second)
+			var leaders []id.Node
+			for _, m := range c.machines {
+				if m.host.Stats()[0].Role == status.RolePrimary {
+					leaders = append(leaders, m.Name)
+				}
+			}
+			if len(leaders) != 1 {
+				t.Fatalf("the leaders are %v", leaders)
+			}
+		}
+		c.book(c.witness, "after")
+	})
 }

@@ -184,6 +184,8 @@ type mount struct {
 	activity chan struct{}
 	holds    atomic.Int32
 	imported atomic.Uint64 // the steps of all imports
+	// cachedChanges is set by tests alone.
+	cachedChanges atomic.Uint64
 
 	mu    sync.Mutex
 	stats capture.Stats
@@ -232,7 +234,12 @@ func (*mount) Close() error                { return nil }
 
 func (*mount) LockOwners() (locks.Owners, bool)      { return locks.Owners{}, false }
 func (*mount) LockOwnersSoFar() (locks.Owners, bool) { return locks.Owners{}, false }
-func (*mount) ChangesSoFar() (uint64, error)         { return 0, nil }
+
+func (m *mount) ChangesSoFar() (uint64, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.cachedChanges.Load(), m.err
+}
 
 // process is one run of the app.
 type process struct {
@@ -254,6 +261,7 @@ type process struct {
 
 	dozes, hasCalledOut atomic.Bool
 	began               time.Time
+	exits               atomic.Uint64
 	busyFor             time.Duration
 
 	broken  bool
@@ -544,7 +552,7 @@ func (*process) Responsive() bool           { return true }
 func (*process) Healthy(time.Duration) bool { return true }
 
 func (*process) CheckUp(time.Duration) app.CheckUp { return app.CheckUp{Status: http.StatusOK} }
-func (*process) Exits() (uint64, bool)             { return 0, true }
+func (p *process) Exits() (uint64, bool)           { return p.exits.Load(), true }
 func (*process) Ending() bool                      { return false }
 func (*process) Freeze() error                     { return nil }
 func (*process) Thaw() error                       { return nil }

@@ -60,6 +60,8 @@ type dozer struct {
 	// started is closed once its start has ended, and startErr may then be read.
 	started  chan struct{}
 	startErr error
+	// changes and exits are the mount's count and the app's at that moment.
+	changes, exits uint64
 	// wasAwaited is set by the first call of WaitHealthy.
 	wasAwaited atomic.Bool
 
@@ -109,6 +111,23 @@ func (d *dozer) failure() error {
 	return d.Restless()
 }
 
+// isSound reports whether a primary may take the app for one that has just started.
+//
+// A primary hides from live readers what a process has left half done under a lock, but forgets those that died in
+// the start. It could not tell them from those that have died since.
+func (d *dozer) isSound() bool {
+	hasStarted := notify.Closed(d.started)
+	changes, err := d.head.Mount.ChangesSoFar()
+	if err != nil || d.failure() != nil {
+		return false
+	}
+	if declared := d.launcher.Spec; !hasStarted || !declared.WatchesLocks() || declared.Health != "" {
+		return true
+	}
+	exits, areCounted := d.Exits()
+	return changes == d.changes || areCounted && exits == d.exits
+}
+
 // mayDoze leaves out an instance that has never been woken, since there are thousands, and most are used once.
 func (l *Leader) mayDoze() bool {
 	code, memory := l.cfg.Store.Releases().Current, &l.cfg.Memory.doze
@@ -139,8 +158,9 @@ func (l *Leader) doze(ctx context.Context) error {
 		defer leave()
 		d.startErr = d.DozingApp.WaitHealthy(context.Background())
 		endLoan()
+		d.exits, _ = d.Exits()
 		if l.dozer.Load() == d {
-			_, _ = d.head.Mount.ChangesSoFar() // The first cut then has less to flush, and reports any failure.
+			d.changes, _ = d.head.Mount.ChangesSoFar() // That leaves less to flush at the wake, which finds any failure.
 		}
 		close(d.started)
 		if d.startErr == nil && l.dozer.Load() == d {
@@ -180,7 +200,7 @@ func (l *Leader) startDozer(ctx context.Context) (d *dozer, endLoan func(), err 
 // takeDozer returns the app that dozes, if there is one that a primary can go on with. Any other is ended.
 func (l *Leader) takeDozer() *dozer {
 	d := l.dozer.Swap(nil)
-	if d != nil && d.failure() != nil {
+	if d != nil && !d.isSound() {
 		l.dropDozer(d)
 		return nil
 	}

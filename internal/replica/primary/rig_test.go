@@ -80,6 +80,11 @@ type rig struct {
 	// startFailure is how each start then ends, and hungStart is [Config.HungStart].
 	startFailure error
 	hungStart    *HungStartError
+	// running is [Config.Running], and frozen has what the last cut froze.
+	running App
+	frozen  atomic.Pointer[capture.Freezer]
+	// beforeLaunch, if set, delays each launch until it is closed.
+	beforeLaunch chan struct{}
 	// activity tells the primary of a write for no request. crowded leaves the members no room for a large cut.
 	activity chan struct{}
 	crowded  atomic.Bool
@@ -178,7 +183,7 @@ func (r *rig) failOver() {
 		Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		CallsOnTrial: r.callsOnTrial, TakesOverAtCall: r.takesOverAtCall,
 		LeavesWrites: func() error { return systemfile.DeployJobs.Store(head, "left") },
-		Gate:         r.gate, HungStart: r.hungStart,
+		Gate:         r.gate, HungStart: r.hungStart, Running: r.running,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{
@@ -212,12 +217,19 @@ func (r *rig) CutPromptly(ctx context.Context, freezer capture.Freezer, seal fun
 	return r.Cut(ctx, freezer, seal)
 }
 
-func (r *rig) Pace(int64)                  {}
-func (r *rig) CanCutPromptly() bool        { return r.prompt.Load() }
-func (r *rig) MakeRoom()                   {}
-func (r *rig) Starting(bool) (done func()) { r.loans.Add(1); return func() { r.loans.Add(-1) } }
-func (r *rig) WriteBackEarly()             {}
-func (r *rig) Hold() (release func())      { r.holds.Add(1); return func() { r.holds.Add(-1) } }
+func (r *rig) Starting(bool) (done func()) {
+	if r.beforeLaunch != nil {
+		<-r.beforeLaunch
+	}
+	r.loans.Add(1)
+	return func() { r.loans.Add(-1) }
+}
+
+func (r *rig) Pace(int64)             {}
+func (r *rig) CanCutPromptly() bool   { return r.prompt.Load() }
+func (r *rig) MakeRoom()              {}
+func (r *rig) WriteBackEarly()        {}
+func (r *rig) Hold() (release func()) { r.holds.Add(1); return func() { r.holds.Add(-1) } }
 
 func (r *rig) OnSyncedWrite(report func()) { r.syncedWrite = report }
 func (r *rig) ExpectSyncedWrite(uint64)    {}
@@ -278,7 +290,8 @@ func (r *rig) Confirm(ctx context.Context) error {
 
 func (r *rig) IsLeased() bool { return !r.unleased.Load() }
 
-func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error {
+func (r *rig) Cut(_ context.Context, freezer capture.Freezer, seal func() error) error {
+	r.frozen.Store(&freezer)
 	if r.full.Load() || r.overQuota.Swap(false) {
 		return syscall.ENOSPC
 	}

@@ -54,6 +54,19 @@ func TestAStartCommitsOnlyOnceTheAppIsHealthy(t *testing.T) {
 	})
 }
 
+func TestACutBeforeTheFirstLaunchFreezesAnAppThatIsRunningAlready(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.primary.Stop()
+		r.running, r.beforeLaunch = new(counter), make(chan struct{})
+		defer close(r.beforeLaunch)
+		r.failOver()
+		testkit.Check(r.t, r.primary.Amend(r.t.Context(), func(*volume.View) error { return nil }))
+		if frozen := *r.frozen.Load(); frozen != r.running {
+			r.t.Errorf("the cut froze a %T", frozen)
+		}
+	})
+}
+
 func TestASyncedWriteDoesNotHaveAStartCut(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.ports = []spec.Port{{Name: "synced", Port: 5433, Hold: spec.HoldSync}}
