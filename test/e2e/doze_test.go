@@ -3,11 +3,13 @@ package e2e_test
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -68,4 +70,30 @@ func TestATenantsAppDozesWithItsSidecarAndKeepsEveryPromise(t *testing.T) {
 	if events := c.Events(s.Name); countEvents(events, "app-failed") > 0 || countEvents(events, "dozing") == 0 {
 		t.Errorf("the events are %v", events)
 	}
+}
+
+// The app adds a note as it starts and as it stops, so the count shows which starts have been kept.
+func TestADozersStartCountsOnceIfItServesAndOtherwiseNever(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(2*time.Millisecond, "london", "paris", "dublin"))
+	owner := c.Tenant("owner")
+	s := owner.Deploy(jotterSpec("notes").With(rig.Spec{
+		"ports": []rig.Spec{{"name": "lines", "port": 7000, "hold": "sync"}},
+		"sleep": "10s", "stop_grace": "1m", "scratch": []string{"/cache"},
+	}).WithEnv("SYNC", "fsync", "AT_START", "add", "AT_STOP", "add"), "--primary", "london")
+	s.AwaitRedundant()
+	address := owner.At("dublin-1").Proxy(s.Name, "lines")
+	expectAfterDoze := func(what string, befall func()) {
+		before := testkit.Must(strconv.Atoi(addNote(c, address, "add")))
+		s.Await("a doze", func(seen status.Service) bool { return seen.Dozing })
+		befall()
+		if after := addNote(c, address, "count"); after != strconv.Itoa(before+2) {
+			t.Errorf("there were %d notes, and after a doze and %s there are %s", before, what, after)
+		}
+	}
+	expectAfterDoze("a request", func() {})
+	expectAfterDoze("a crash", func() { c.Must(c.Kill(t.Context(), "london-1")) })
+	s.Await("a doze", func(seen status.Service) bool { return seen.Dozing })
+	owner.Run("delete", s.Name, "--yes")
+	awaitShelved(c, s.Name)
 }
