@@ -59,3 +59,4 @@ The Django example, with its worker as a sidecar, takes 1.3 to 1.6 s to start. I
 `TestAFaultKeepsEveryPromiseThoughTheAppDozes` meets every fault there, under the checker.
 `TestADozersStartCountsOnceIfItServesAndOtherwiseNever` counts a real app's starts, through a port with `hold: sync`.
 The other tests of sleep have a `sleep` under 10 s. A review ran nine on real nodes, and nearly all in `test/inprocess`, with that threshold at zero. Four failed, since they expect a closed copy or a slow wake. It found [two](bugs/a-dozer-was-taken-for-a-fresh-start.md) [faults](bugs/an-app-was-stopped-for-dozers-scratch.md) by reading.
+In one trial by hand, 100 dozers of Quaystall cost their node 13 descriptors, one thread and 0.8 MB each, beside the apps' own memory. It stopped in 2.3 s. A drain of another with 19 left no mount.
