@@ -35,6 +35,15 @@ The 38 s have another cause: the primary moved during the 15 s for which demand 
 
 **Another:** that the planner's usual averages would do for keeping a cache. They fade after two silent minutes, so swinging demand made up to 20 changes an hour. Without that fading there are at most 8, in 12 seeds.
 
+## Under many misses
+
+A review read random files of 100 or 600 KiB at an edge 120 ms away, beside a writer, on four cores of a crowded machine. A third to a half of the reads swept a state that did not fit, and the rest asked for a few files.
+No byte was wrong or stale, across clean stops of both sources, a handover, deploys and a change of `sites`. On a disk of 590 MiB the cache grew to 83 MiB and stayed there.
+
+But only 15 to 20% of reads were near with the smaller files and a live reader, and 5% with the larger and snapshot readers. The few busy files alone would have given 67 and 50%.
+**A wrong guess:** that reads which wait for blocks fill the reader's gate. Letting 16 of them give up their places changed nothing. The cause was not found.
+One suspect is that a new reader's mount takes each block in a request of its own, 150 for the larger files, which must all end within the 30 ms that a read gets beside a miss.
+
 ## What is left
 
 - No cache is made under `readers: auto`, for linearizable reads, with `placement: manual`, or where a full copy would fit but `copies` allows none.
