@@ -24,8 +24,9 @@ const (
 	// maxUnsaved bounds the entries in memory, which take some 400 bytes each. A service gets a quarter at most.
 	maxUnsaved = 40_000
 
+	// saveInterval is also how often the files of deleted services and of past days are removed.
 	saveInterval = 5 * time.Second
-	// countsInterval is how often counts are saved, and the files of deleted services and of past days are removed.
+	// countsInterval is how often counts are saved.
 	countsInterval = time.Minute
 	// forgetAfter is how long an idle service's usual waits are remembered.
 	forgetAfter = time.Hour
@@ -180,8 +181,8 @@ func (l *Log) Run(ctx context.Context) {
 		goesOn = notify.Sleep(ctx, saveInterval)
 		if !goesOn || rounds%int(countsInterval/saveInterval) == 0 {
 			l.endPeriods()
-			l.files.removeUnwanted(l.cfg.IsGone)
 		}
+		l.files.removeUnwanted(l.cfg.IsGone)
 		err := l.save()
 		if err != nil && !isFailing {
 			l.cfg.Logger.Warn("the record of requests cannot be saved", "error", err)

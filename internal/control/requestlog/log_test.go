@@ -157,7 +157,7 @@ func TestTheFilesOfADeletedServiceAndOfLastWeekAreRemoved(t *testing.T) {
 		for _, step := range []struct {
 			sleep time.Duration
 			files int
-		}{{2 * countsInterval, 4}, {time.Hour, 2}, {keepFor, 0}} {
+		}{{2 * countsInterval, 4}, {time.Hour - 2*countsInterval + saveInterval, 2}, {keepFor, 0}} {
 			time.Sleep(step.sleep)
 			synctest.Wait()
 			if files := testkit.Must(os.ReadDir(dir)); len(files) != step.files {
