@@ -492,6 +492,20 @@ func TestWritesThatAreKeptDoNotKeepTheLog(t *testing.T) {
 	})
 }
 
+func TestANewWriteIsCopiedAsSoonAsItsOtherHolderReturnsEmpty(t *testing.T) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		c.destroy("a")
+		c.boot("a")
+		time.Sleep(takeOverAfter * 2 / 3)
+		c.destroy("b")
+		c.boot("b")
+		c.heal()
+		c.settle()
+		c.expectRuns("one", 1)
+	})
+}
+
 // Faults come one at a time, with time between them for the repair that f=1 counts on.
 func TestEveryAcceptedWriteRunsOnceUnderCrashes(t *testing.T) {
 	random := testkit.NewRand(t)
