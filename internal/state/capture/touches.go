@@ -17,7 +17,7 @@ import (
 // touches is safe for concurrent use, and never waits for the log.
 type touches struct {
 	mu sync.Mutex
-	// files are those that have been logged, and due has the last touch of any that the view has yet to be given.
+	// files are those that are logged, and due has the last touch of any that the view has yet to be given.
 	files map[volume.Inode]writelog.Inode
 	due   map[volume.Inode]volume.Update
 }
@@ -76,13 +76,13 @@ func (fs *fileSystem) takeAsTouch(in *fuse.SetAttrIn, out *fuse.AttrOut) bool {
 	return true
 }
 
-// applyTouches leaves out any that a later write has overtaken. An equal ctime may be from earlier in the same tick,
-// and come with any mtime.
+// applyTouches leaves out any that a later write has overtaken. The view's ctime cannot tell, since a change of names
+// moves that too, and leaves the mtime alone.
 func (l *writeLog) applyTouches(due map[volume.Inode]volume.Update) {
 	for inode, touch := range due {
 		attr, err := l.fs.view.GetAttr(inode)
-		if f := l.files[inode]; f != nil && f.logged && err == nil && attr.Ctime <= touch.Ctime {
-			l.fs.status(l.fs.setTimes(inode, touch.Mtime, touch.Ctime))
+		if f := l.files[inode]; f != nil && f.logged && err == nil && f.writeCtime <= touch.Ctime {
+			l.fs.status(l.fs.setTimes(inode, touch.Mtime, max(touch.Ctime, attr.Ctime)))
 		}
 	}
 }

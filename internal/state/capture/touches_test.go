@@ -27,7 +27,7 @@ func TestACutHasTheTimesOfATouchWhateverComesBeforeAndAfterIt(t *testing.T) {
 		{touch}, {touch}, {touch}, {touch}, {backdate},
 		{{Op: "write", Offset: 100, Text: "plain"}},
 		{{Op: "ftruncate", Len: 100}, {Op: "write", Len: size}},
-		{{Op: "utimes", Path: "f", Offset: 1e18}},
+		{{Op: "utimes", Path: "f", Offset: 4e18}},
 		{{Op: "chmod", Path: "f", Mode: 0o600}},
 		{{Op: "setxattr", Path: "f", To: "user.a", Text: "b"}},
 		{{Op: "rename", Path: "f", To: "g"}, {Op: "rename", Path: "g", To: "f"}},
@@ -46,5 +46,29 @@ func TestACutHasTheTimesOfATouchWhateverComesBeforeAndAfterIt(t *testing.T) {
 			}
 		}
 		p.commitAndCompare()
+	}
+	if p.Stats().LogDifferences > 0 {
+		t.Error("the log was blamed")
+	}
+}
+
+func TestALinkDoesNotOvertakeATouch(t *testing.T) {
+	t.Parallel()
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p.must(call{Op: "write", Len: 100}, call{Op: "mtime", Path: "f", Offset: 4e18})
+	p.commit()
+	p.flushMu.Lock() // so that no probe reads the log
+	p.must(call{Op: "ftruncate", Len: 100})
+	time.Sleep(20 * time.Millisecond) // so that the next ctime is later
+	p.must(call{Op: "link", Path: "f", To: "g"})
+	p.fs.log.read(false)
+	attr, err := p.head.Lookup(volume.RootInode, "f")
+	p.flushMu.Unlock()
+	if err != nil || attr.Mtime == 4e18 {
+		t.Errorf("the view has the mtime from before the truncation: %+v, %v", attr, err)
+	}
+	p.commitAndCompare()
+	if p.Stats().LogDifferences > 0 {
+		t.Error("the log was blamed")
 	}
 }
