@@ -853,3 +853,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A slow image could cost a crowd its partial copy](a-slow-image-cost-the-partial-copy.md)
 - [A cut lacked the mtime of a truncation](a-cut-lacked-a-truncations-mtime.md)
 - [A new queued write waited three seconds for its repair](a-new-queued-write-waited-for-its-repair.md)
+- [Signals hid a held flusher](signals-hid-a-held-flusher.md)

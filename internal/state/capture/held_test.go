@@ -36,9 +36,18 @@ func TestACallToAFlusherThatIsHeldFails(t *testing.T) {
 			link := testkit.Must(flusher.AttachAlone(m.Dir(), flusher.IgnoreLocks)) // Other tests need the shared one.
 			defer link.Close()
 			hold(t, int(link.Thread()))
-			answered := make(chan error, 1)
-			go func() { answered <- link.Pin(nil) }()
-			eventually(t, "the call ends", func() bool { return len(answered) > 0 })
+			answered, caller := make(chan error, 1), make(chan int)
+			go func() {
+				runtime.LockOSThread()
+				defer runtime.UnlockOSThread()
+				caller <- unix.Gettid()
+				answered <- link.Pin(nil)
+			}()
+			thread := <-caller
+			eventually(t, "the call ends", func() bool {
+				_ = unix.Tgkill(unix.Getpid(), thread, unix.SIGCHLD) // as the first thread gets whenever a child ends
+				return len(answered) > 0
+			})
 			if err := <-answered; !errors.Is(err, flusher.ErrHeld) {
 				t.Errorf("it ended with %v", err)
 			}

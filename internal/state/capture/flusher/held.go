@@ -5,7 +5,9 @@ package flusher
 // that it cannot serve. So a caller that waits looks whether the flusher runs at all, and replaces one that does not.
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -34,29 +36,46 @@ func setTimeouts(socket *os.File) error {
 		unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &gap))
 }
 
-func (s *watchedSocket) Read(p []byte) (n int, err error) {
-	err = s.await(func() error {
-		n, err = s.file.Read(p)
-		return err
-	})
+// Read and Write go past package os, which would hide a signal from await and begin the timeout again.
+func (s *watchedSocket) Read(p []byte) (int, error) {
+	n, err := s.transfer(unix.Read, p)
+	if n == 0 && len(p) > 0 && err == nil {
+		err = io.EOF
+	}
 	return n, err
 }
 
 func (s *watchedSocket) Write(p []byte) (n int, err error) {
-	err = s.await(func() error {
-		more, err := s.file.Write(p[n:])
-		n += more
-		return err
-	})
+	for more := 0; n < len(p) && err == nil; n += more {
+		more, err = s.transfer(unix.Write, p[n:])
+	}
 	return n, err
 }
 
-// await repeats a call on the socket for as long as it times out and the flusher runs.
+func (s *watchedSocket) transfer(call func(fd int, p []byte) (int, error), p []byte) (n int, err error) {
+	raw, err := s.file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(fd uintptr) {
+		err = s.await(func() (err error) {
+			n, err = call(int(fd), p)
+			return err
+		})
+	})
+	return max(n, 0), cmp.Or(closed, err)
+}
+
+// await repeats a call on the socket for as long as it times out or is interrupted, and the flusher runs.
 func (s *watchedSocket) await(call func() error) error {
-	for tracedLooks := 0; !s.flusher.abandoned.Load(); {
-		if err := call(); !errors.Is(err, unix.EAGAIN) {
+	for tracedLooks, lookedAt := 0, time.Now(); !s.flusher.abandoned.Load(); {
+		switch err := call(); {
+		case errors.Is(err, unix.EINTR) && time.Since(lookedAt) < lookGap:
+			continue
+		case !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.EAGAIN):
 			return err
 		}
+		lookedAt = time.Now()
 		tracedLooks++
 		if !isTraced(s.thread) {
 			tracedLooks = 0

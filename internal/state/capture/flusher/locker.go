@@ -134,12 +134,10 @@ func (l *Link) borrowBy(op op, node uint64) (fd int, err error) {
 		return notOpen, err
 	}
 	rights, rightsLen := make([]byte, unix.CmsgSpace(4)), 0
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		err = l.socket.await(func() error {
-			_, rightsLen, _, _, err = unix.Recvmsg(int(l.conn.file.Fd()), make([]byte, 1), rights, unix.MSG_CMSG_CLOEXEC)
-			return err
-		})
-	}
+	err = l.socket.await(func() error {
+		_, rightsLen, _, _, err = unix.Recvmsg(int(l.conn.file.Fd()), make([]byte, 1), rights, unix.MSG_CMSG_CLOEXEC)
+		return err
+	})
 	if err != nil {
 		return notOpen, fmt.Errorf("hear from the flusher: %w", err)
 	}
