@@ -198,6 +198,11 @@ func TestReadsAndWritesThatShareAnAppKeepItsQueueShort(t *testing.T) {
 
 // Each client sends again as soon as it is answered or refused. All of them together are 400 ms of the app's work.
 func TestClientsThatRetryAtOnceDoNotKeepAnOverloadGoing(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { retryAtOnce(t, 0) })
+	t.Run("beside one that keeps leaving", func(t *testing.T) { retryAtOnce(t, 1) })
+}
+
+func retryAtOnce(t *testing.T, leavers int) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w, app, began := newWorld(t), make(chan struct{}, 1), time.Now()
 		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -221,6 +226,15 @@ func TestClientsThatRetryAtOnceDoNotKeepAnOverloadGoing(t *testing.T) {
 					if status != http.StatusOK && time.Since(began) > 4*time.Second {
 						late.Add(1)
 					}
+				}
+			})
+		}
+		for range leavers {
+			clients.Go(func() {
+				for ; time.Since(began) < 10*time.Second; <-time.After(300 * ms) {
+					client, leave := context.WithTimeout(t.Context(), ms)
+					w.do(request(http.MethodPost, "/", "").WithContext(client))
+					leave()
 				}
 			})
 		}

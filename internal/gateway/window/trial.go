@@ -9,7 +9,7 @@ import "time"
 const (
 	// A trial lasts for trialTime. The first comes after firstTrialGap, which doubles.
 	trialTime, firstTrialGap = 500 * time.Millisecond, 2 * time.Second
-	// There is none for patientAfter once a client has left.
+	// There is none for patientAfter once clients have been leaving. A few always do.
 	patientAfter = 20 * time.Second
 )
 
@@ -25,12 +25,15 @@ func (w *Window) isRefusing() bool { return w.IsOverloaded() && !w.trial.isOn }
 
 func (w *Window) advanceTrial(now time.Duration) {
 	t, rate := &w.trial, max(w.limit.rate, w.demand.Best())
+	if w.demand.IsImpatient() {
+		t.barredUntil = now + patientAfter
+	}
 	switch {
 	case !w.IsOverloaded() || now < t.barredUntil || w.flood.Exists(now):
 		t.isOn, t.gap, t.dueAt = false, firstTrialGap, now+firstTrialGap
 	case now < t.dueAt:
 	case !t.isOn:
-		t.isOn, t.dueAt = true, now
+		t.isOn, t.dueAt, t.halfWayLength = true, now, w.Waiting()
 	case now-t.dueAt < trialTime:
 		if now-t.dueAt < trialTime/2 {
 			t.halfWayLength = w.Waiting()
