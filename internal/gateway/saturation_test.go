@@ -245,3 +245,37 @@ func TestOnlyTheServiceThatFloodsANodeIsRefusedWithinASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestAFewRequestsOnABusyNodeAreNoFlood(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		n := &slowNode{refused: map[string]int{}}
+		n.world = newWorld(t, func(cfg *Config) { cfg.RunQueue = func() int { return longRunQueue } })
+		n.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			<-time.After(n.work(ms))
+			return primaryAt("a", 1)(ctx, req)
+		})
+		n.offer([]string{"shop"}, 200, 5*time.Second)
+		if len(n.refused) > 0 {
+			t.Errorf("at 200 a second, the refusals are %v", n.refused)
+		}
+	})
+}
+
+func TestANodeThatCatchesUpAfterEachStallIsNotSaturated(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		const stall, turn = 60 * ms, 100 * ms
+		var waiting atomic.Int64
+		n, began := &slowNode{refused: map[string]int{}}, time.Now()
+		n.world = newWorld(t, func(cfg *Config) { cfg.RunQueue = func() int { return 2 * int(waiting.Load()) } })
+		n.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			waiting.Add(1)
+			defer waiting.Add(-1)
+			<-time.After(max(stall-time.Since(began)%turn, ms))
+			return primaryAt("a", 1)(ctx, req)
+		})
+		n.offer([]string{"shop"}, 2000, 10*time.Second)
+		if len(n.refused) > 0 {
+			t.Errorf("the refusals are %v", n.refused)
+		}
+	})
+}

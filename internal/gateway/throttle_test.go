@@ -231,7 +231,7 @@ func retryAtOnce(t *testing.T, leavers int) {
 		}
 		for range leavers {
 			clients.Go(func() {
-				for ; time.Since(began) < 10*time.Second; <-time.After(300 * ms) {
+				for ; time.Since(began) < 10*time.Second; <-time.After(time.Second) {
 					client, leave := context.WithTimeout(t.Context(), ms)
 					w.do(request(http.MethodPost, "/", "").WithContext(client))
 					leave()

@@ -11,6 +11,7 @@ type leavers map[uint64]time.Duration
 
 // NoteLeaver takes a request whose client has left, whether it was waiting or in flight.
 func (w *Window) NoteLeaver(now time.Duration, hash uint64) {
+	w.trial.noteLeaver(now)
 	if !w.isOn || w.IsOverloaded() {
 		return
 	}

@@ -9,15 +9,22 @@ import "time"
 const (
 	// A trial lasts for trialTime. The first comes after firstTrialGap, which doubles.
 	trialTime, firstTrialGap = 500 * time.Millisecond, 2 * time.Second
-	// There is none for patientAfter once clients have been leaving. A few always do.
-	patientAfter = 20 * time.Second
+	// There is none for patientAfter once two clients have left within leaverGap. One always does now and then.
+	patientAfter, leaverGap = 20 * time.Second, 500 * time.Millisecond
 )
 
 type trial struct {
-	isOn          bool
-	dueAt, gap    time.Duration
-	barredUntil   time.Duration
-	halfWayLength int
+	isOn                bool
+	dueAt, gap          time.Duration
+	barredUntil, leftAt time.Duration
+	halfWayLength       int
+}
+
+func (t *trial) noteLeaver(now time.Duration) {
+	if t.leftAt > 0 && now-t.leftAt < leaverGap {
+		t.barredUntil = now + patientAfter
+	}
+	t.leftAt = now
 }
 
 // isRefusing reports whether the excess is to be refused now.
@@ -25,9 +32,6 @@ func (w *Window) isRefusing() bool { return w.IsOverloaded() && !w.trial.isOn }
 
 func (w *Window) advanceTrial(now time.Duration) {
 	t, rate := &w.trial, max(w.limit.rate, w.demand.Best())
-	if w.demand.IsImpatient() {
-		t.barredUntil = now + patientAfter
-	}
 	switch {
 	case !w.IsOverloaded() || now < t.barredUntil || w.flood.Exists(now):
 		t.isOn, t.gap, t.dueAt = false, firstTrialGap, now+firstTrialGap

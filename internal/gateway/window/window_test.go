@@ -116,19 +116,30 @@ func failOverAtFourFifths(t *testing.T, m *model) {
 func TestTheRetriesOfABacklogDoNotPassForNewRequests(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds {
-		m := newModel(service{cpu: ms, workers: 8, work: ms, trips: []time.Duration{0, 20 * ms}}, seed)
-		m.isImpatient, m.staysHome = true, true
-		m.offer(0.8, 8*time.Second)
-		m.failOver(time.Second)
-		m.stall = 25 * ms
-		m.At(m.Now+3*time.Second, func() { m.stall = 0 })
-		fault := m.offer(0.8, 15*time.Second)
-		m.RunUntil(m.Now + MaxWait)
-		after, worst := m.normalAfter(fault, 15*time.Second, 200*ms), m.wait(1, fault, m.Now)
-		if after > 5*time.Second || worst > m.patience || len(m.refusedAfter) > 0 {
-			t.Errorf("seed %d: waits are normal after %v, the worst is %v, and %d are refused",
-				seed, after, worst, len(m.refusedAfter))
-		}
+		failOverToAColdPrimary(t, seed)
+	}
+}
+
+// Two seeds of the first twelve fail.
+func TestNoFailoverToAColdPrimaryEndsInRefusals(t *testing.T) {
+	if !testkit.KnownBug(t, "waits are normal after") {
+		failOverToAColdPrimary(t, 4)
+	}
+}
+
+func failOverToAColdPrimary(t *testing.T, seed uint64) {
+	m := newModel(service{cpu: ms, workers: 8, work: ms, trips: []time.Duration{0, 20 * ms}}, seed)
+	m.isImpatient, m.staysHome = true, true
+	m.offer(0.8, 8*time.Second)
+	m.failOver(time.Second)
+	m.stall = 25 * ms
+	m.At(m.Now+3*time.Second, func() { m.stall = 0 })
+	fault := m.offer(0.8, 15*time.Second)
+	m.RunUntil(m.Now + MaxWait)
+	after, worst := m.normalAfter(fault, 15*time.Second, 200*ms), m.wait(1, fault, m.Now)
+	if after > 5*time.Second || worst > m.patience || len(m.refusedAfter) > 0 {
+		t.Errorf("seed %d: waits are normal after %v, the worst is %v, and %d are refused",
+			seed, after, worst, len(m.refusedAfter))
 	}
 }
 
