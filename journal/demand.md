@@ -67,14 +67,51 @@ The slow app is not short of CPU, so the crowded machine could time it. These ar
 | With all | 90; 85 | 743; 394 | 3; 3 | 1, with no refusal |
 | With all, `session` | 92; 89 | 542; 360 | 2; 4 | 1, with no refusal |
 
-**Quaystall has not been timed on a quiet machine since,** so it is not known whether its recovery meets the target. On the crowded one, two runs of the last builds did not recover within 5 s from two to three times the capacity.
-Their clients were over a second late, and the old program did no better in such a run. The mapped app could not be timed there: it fell behind at 80% of the capacity that it had just shown.
+The mapped app could not be timed there: it fell behind at 80% of the capacity that it had just shown.
+
+## Timed again
+
+The quiet machine then ran four clusters of Quaystall, on eight cores each, with the command above. Overloads and failovers had clusters of their own.
+Before is "bench: choose the overload's multiples and phases, and report the first refusal". After is "reconcile: let no download block a flight, or hold up shedding", which has other work too.
+Each build measured its own capacity, so the later one got more load. A dash is over 5 s, or over 10 s for a failover.
+
+| | `linearizable`: before | After | `session`: before | After |
+|---|---|---|---|---|
+| Capacity, requests/s | 2,654, 3,052, 2,599 | 3,035, 3,335, 2,797 | 2,733, 3,286, 2,976 | 2,988, 3,680, 3,273 |
+| Useful at 2×, % | 88, 85, 90 | 86, 69, 99 | 117, 72, 80 | 93, 73, 84 |
+| At 4× | 48, 39, 41 | 45, 47, 52 | 32, 33, 29 | 38, 45, 42 |
+| The first refusal at 2×, s | 1.5, 1.0, 1.1 | 0.6, 0.5, 0.5 | 1.5, 1.6, 1.5 | 0.7, 0.4, 0.5 |
+| Normal after 2×, s | 2, 3, 2 | 3, 3, 2 | 2, 4, 5 | 3, 5, 4 |
+| After 4× | 4, 5, 4 | 4, 3, 5 | 4, 5, 4 | 5, 5, – |
+| After a failover at 80% | 10, –, – | –, 8, – | –, 7, 7 | –, 6, – |
+| Its refusals, in thousands | 8, 25, 24 | 28, 0, 30 | 12, 0, 0 | 4, 0.4, 24 |
+
+**Recovery is about as it was before,** and more work is useful at 4×. **The failover is no better.** It has two outcomes in both builds: the backlog is served, or it grows until it is refused.
+
+A second comparison gave both builds one load: `-overload-capacity 3000 -overload-multiples 2,4,4`, and `-overload-capacity 2100 -overload-failovers 3`. Its later build was "window: let no single leaver prevent a trial".
+The host was busy by then, and more so in that build's runs. In most runs the clusters fell behind even at 80%, which also loosens what counts as normal. Each row has both levels.
+
+| Build | CPU withheld by the host, s | Useful at 2×, % | At 4× | Overloads over within 5 s, of 6 | Failovers, of 6 |
+|---|---|---|---|---|---|
+| Before | 1 | 85, 85 | 62–81 | 6 | 2 |
+| Before | 65 | 71, 66 | 24–47 | 2 | 3 |
+| Before | 73 | 97, 93 | 50–73 | 4 | 2 |
+| After | 69 | 58, 57 | 35–83 | 4 | 4 |
+| After | 154 | 61, 69 | 25–33 | 0 | 0 |
+| After | 268 | 58, 58 | 24–34 | 0 | 0 |
+
+**This settles nothing, and does not clear the new code:** it was the worse in most figures, and had no calm run. At 65 to 73 s the two recover about equally often, but the new one keeps less at 2×.
+The host may be the cause, or that build's laxer bar on trials, which has since been tightened and not timed again.
+
+With `-seeds 12`, five of the window's model tests miss on one to three runs each. Two failovers to a cold primary end in 2,000 refusals, as the real ones do (`TestNoFailoverToAColdPrimaryEndsInRefusals`).
+The others miss narrowly: a failover of 6 s, 86% useful, up to 6 late refusals, and up to 9 of 84,000 refusals that were not the flood's.
 
 ## Clients that retry at once
 
 `BenchmarkMarkets` on four saturated nodes has 512 clients, which each wait for an answer and retry a refusal after 100 ms. In single runs on a crowded machine it had 26,000 refusals, where the old code had none.
 The start of its load is a true rise in demand, which is now noticed. The retries then kept the offered rate at four times the best for good, though all clients together were two seconds of work.
 An overload whose clients do not leave is now put on trial after two seconds (`window/trial.go`, `TestClientsThatRetryAtOnceDoNotKeepAnOverloadGoing`). Its first seconds are still refused. A trial that ended once the queue held a second of work left 746 writes a second and 23,053 retries. One that runs its time gave 1,396 and none, in one run.
+At first [one client that left prevented any trial](bugs/one-leaver-kept-an-overload-going.md).
 
 ## What a refusal costs
 

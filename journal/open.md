@@ -144,11 +144,11 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ## Overload
 
-- **Refusals can take half of a small node's CPU.** With one core for a gateway and its app, Quaystall's useful answers are 70–95% of its capacity at twice that load, and 24–49% at four times ([the runs, and the roofline](demand.md#on-real-processes)).
+- **Refusals can take half of a small node's CPU.** With one core for a gateway and its app, Quaystall's useful answers are 69–99% of its capacity at twice that load, and 38–52% at four times ([the runs, and the roofline](demand.md#timed-again)). On a host that withholds CPU, `fair/demand` may do worse than what it replaced.
   A node that serves HTTPS lacks the cheaper refusals. Nodes of two cores were last measured [before the window](overload.md#with-two-cores).
 - [Refusals of many small services](bugs/many-small-services-saturated-a-node.md) are tested only in virtual time. Whether they end the fleet's overload after the loss of a site is not known.
 - Live readers may still restart in an overload of a one-core node. Since they were given longer to drain, **one was started in 6 overloads** on one core, and none in 27 on two. That is too few to show a gain.
-- **A failover at 80% of one core takes over 8 s to pass at `linearizable`,** since [attempts that are left cost the spare CPU](demand.md#why-a-failover-at-80-still-does-not-pass). The reader that restarts at a failover is slow for seconds, so its reads wait for the primary's cuts.
+- **A failover at 80% of one core takes 8 s or more to pass at `linearizable`,** since [attempts that are left cost the spare CPU](demand.md#why-a-failover-at-80-still-does-not-pass). The reader that restarts at a failover is slow for seconds, so its reads wait for the primary's cuts.
 - While a primary is near its capacity, reads move between it and a nearby copy about once a second, and waits swing with them. **The reopening app's waits were not normal again after a stall in three runs of four.**
 - **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/reference/http.md#overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.

@@ -854,3 +854,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A cut lacked the mtime of a truncation](a-cut-lacked-a-truncations-mtime.md)
 - [A new queued write waited three seconds for its repair](a-new-queued-write-waited-for-its-repair.md)
 - [Signals hid a held flusher](signals-hid-a-held-flusher.md)
+- [One client that left kept an overload going](one-leaver-kept-an-overload-going.md)
