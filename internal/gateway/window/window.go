@@ -46,6 +46,8 @@ const (
 	impatientLeeway, mostLeeway = 100 * time.Millisecond, 1500 * time.Millisecond
 	// A rise in demand does not explain why the service should answer less than explainedShare of its best.
 	explainedShare = 0.35
+	// Nor is that explanation renewed once an overload has lasted for longestExplained.
+	longestExplained = 10 * time.Second
 	// The answers of a service's first seconds, until knownAfter, do not show that it is quick.
 	knownAfter = 2 * time.Second
 	// A window is lifted once it has not been needed for calmAfter, or nothing has shown an overload for silentAfter.
@@ -95,6 +97,8 @@ type Window struct {
 	// neededAt is when it last kept a request waiting or out, and provenAt when the last sign of a queue beyond it came.
 	neededAt, provenAt time.Duration
 	pausedUntil        time.Duration
+	// bearableAt is when the demand was last not too high.
+	bearableAt time.Duration
 }
 
 // New returns a window that is lifted.
@@ -302,8 +306,12 @@ func (w *Window) advance(now time.Duration) {
 	if w.demand.IsWasteful() || w.IsOverloaded() {
 		w.limit.strictUntil = now + strictFor
 	}
-	// Once requests are refused, their retries look like a rise too.
-	isExplained := w.demand.IsRising() && !w.demand.IsTooHigh() || w.demand.IsSurging() && now < w.limit.explainedUntil
+	// Once requests are refused, their retries look like a rise too, and would explain a slower app for good.
+	if !w.demand.IsTooHigh() {
+		w.bearableAt = now
+	}
+	isStillSurging := w.demand.IsSurging() && now < min(w.limit.explainedUntil, w.bearableAt+longestExplained)
+	isExplained := w.demand.IsRising() && !w.demand.IsTooHigh() || isStillSurging
 	if isExplained && w.limit.rate >= explainedShare*w.demand.Best() {
 		w.limit.explainedUntil = now + strictFor
 	}

@@ -214,6 +214,25 @@ func TestAnAppThatBecomesSlowerGoesOnServingThoseWhoWait(t *testing.T) {
 	}
 }
 
+// The retries of those that the window refuses look like the rise in demand that began the overload.
+func TestAnAppThatBecomesSlowerInAnOverloadIsNotHeldBackForGood(t *testing.T) {
+	t.Parallel()
+	for seed := range 2 * *seeds {
+		m := newModel(service{cpu: 2 * ms, workers: 1000, work: 20 * ms, trips: near}, seed)
+		m.patience, m.isImpatient = 3*time.Second, seed%2 == 1
+		m.offer(0.5, 6*time.Second)
+		m.offer(2, 3*time.Second)
+		m.work = 250 * ms
+		m.offer(2, 4*time.Second)
+		m.offer(0.5, 20*time.Second)
+		m.refusedAfter = nil
+		m.offer(0.5, 5*time.Second)
+		if len(m.refusedAfter) > 0 {
+			t.Errorf("seed %d: %d are refused, over 20 s after the overload", seed, len(m.refusedAfter))
+		}
+	}
+}
+
 func TestAFloodGetsOnlyItsOwnRequestsRefused(t *testing.T) {
 	forEachModel(t, func(t *testing.T, m *model) {
 		expectOthersServed(t, m, floodBesideOthers(m))
