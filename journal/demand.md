@@ -53,7 +53,7 @@ make bench-overload BENCHFLAGS="-bench 'Overload$/quaystall/linearizable' -lengt
 Traces on a crowded machine then showed these causes, which the next commit addresses.
 
 - **Reads and writes that share an app took each other's queue for the app's own time.** Writes were too few to turn their window on, so reads lost their share. The reads' window then concluded that the app had become slower, and grew.
-  The time in the app went from 45 ms to 900. Now one kind's refusals make the other's window strict, and nothing is learned while a rise in demand explains the delay. `TestReadsAndWritesThatShareAnAppKeepItsQueueShort` shows it.
+  The time in the app went from 45 ms to 900. Now one kind's refusals make the other's window strict, and nothing is learned while a rise in demand explains the delay. `TestReadsAndWritesThatShareAnAppKeepItsQueueShort` shows it. That holds [for 15 s at most](bugs/a-slower-app-was-held-back-for-good.md).
 - **Excusing 250 ms of a commit let writes take twice their share,** and a write costs several reads. It is now 120 ms.
 - **A lane made room for the offered rate,** retries included.
 - By reasoning, the last of an overload's retries could form a backlog, whose clients then left it. For 20 s after an overload, such a backlog is refused.
@@ -105,6 +105,10 @@ The host may be the cause, or that build's laxer bar on trials, which has since 
 
 With `-seeds 12`, five of the window's model tests miss on one to three runs each. Two failovers to a cold primary end in 2,000 refusals, as the real ones do (`TestNoFailoverToAColdPrimaryEndsInRefusals`).
 The others miss narrowly: a failover of 6 s, 86% useful, up to 6 late refusals, and up to 9 of 84,000 refusals that were not the flood's.
+
+Two more cases ran in the model with both builds. On a host that withholds up to 45%, they keep the same useful work.
+**A service that wakes into three times its capacity, with impatient clients, does badly in both.** If it is short of CPU, nothing is useful after 8 s. Otherwise 41 to 85% is, against 51 to 94% before.
+The model lacks the gateway's watch on its own CPU, and real nodes were not tried.
 
 ## Clients that retry at once
 

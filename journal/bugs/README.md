@@ -855,3 +855,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A new queued write waited three seconds for its repair](a-new-queued-write-waited-for-its-repair.md)
 - [Signals hid a held flusher](signals-hid-a-held-flusher.md)
 - [One client that left kept an overload going](one-leaver-kept-an-overload-going.md)
+- [An app that became slower in an overload was held back for good](a-slower-app-was-held-back-for-good.md)
