@@ -444,7 +444,9 @@ func TestARestoreLeapsOverALongLogWithAnIncrement(t *testing.T) {
 	awaitArchived(s)
 	opsNote(s, "paris-1", "before")
 	c.Run("move", s.Name, "--primary", "paris")
-	awaitArchived(s) // What the new leader ships in its first round does not count towards an increment.
+	if s.AwaitRedundant().Asleep {
+		t.Error("the move to a witness has put the service to sleep")
+	}
 	for range 9 {
 		opsAwait(s, "200", "paris-1", fmt.Sprint("POST /files/random?bytes=", 32<<20), "")
 	}

@@ -196,10 +196,6 @@ func (r *run) observe() {
 				s.leader = status.Place{Node: m.Node, Site: m.Site}
 			}
 		}
-		// Any message wakes a witness. If a sleeping service then moved here, it would start its app for nobody.
-		if r.next.standing.witness && group.Kind == driver.Full && r.Spec().Sleep > 0 {
-			r.life.Lull()
-		}
 		r.next.standing = s
 		r.life.Observe(r.node.Clock(), lifecycle.Standing{Witness: s.witness, Admitted: group.Admitted, Removed: group.Removed})
 		r.life.Fail(err)
