@@ -7,6 +7,6 @@ So any lightly used service that moved to a former witness arrived asleep: its n
 
 **Cause.** So that a shed sleeper would not start its app, every witness that was to get a copy was put to sleep unless it was busy.
 
-**Fix.** It sleeps only if the primary says that it is asleep itself.
+**Fix.** It sleeps only if the primary says that it is asleep itself. With only one source the primary is not asked, so such a move can still start the app for nobody.
 
 **Tests.** That one, which now also checks this directly, and `TestSleepersLeaveADiskThatIsFilling`.

@@ -312,7 +312,6 @@ func TestAWindowAccountsForEveryRequest(t *testing.T) {
 			m.schedule(m.rng.Float64(), time.Second, "flood")
 			m.offer(0.01+2*m.rng.Float64(), time.Duration(m.rng.IntN(3000))*ms)
 		}
-		m.stall = 0 // With a tenth of its processor, the model can have over a minute of work left.
 		m.RunUntil(m.Now + time.Minute)
 		for _, w := range m.gateways {
 			if w.IsOn() || w.Waiting() != 0 || w.InFlight() != 0 || w.counted != 0 || len(w.sent)+len(w.backlog) > 0 {

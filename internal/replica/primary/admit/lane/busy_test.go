@@ -35,7 +35,11 @@ func TestAnAppOnAStarvedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
 }
 
 func TestAnAppOnAVeryStarvedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
-	forEachSeed(t, func(seed uint64) int { return refusedOnACrowdedMachine(seed, 810) })
+	for seed := range uint64(25) {
+		if refused := refusedOnACrowdedMachine(seed, 810); refused > 0 {
+			t.Fatalf("seed %d: %d requests were refused", seed, refused)
+		}
+	}
 }
 
 func refusedOnACrowdedMachine(seed uint64, worstLagMillis int) (refused int) {
