@@ -1,7 +1,7 @@
 # Speed beside 0.4.0
 
 Release 0.4.0 (d08790f1) and the new program ran in turn, three times each, with no warm-up run, on a virtual machine that ran nothing else: 32 cores of an AMD EPYC, and 128 GiB.
-Nothing was tuned, and no run was dropped. Cells list the first, second and third run. Later commits were not timed.
+Nothing was tuned, and no run was dropped. Cells list the first, second and third run. [The last section](#capacity-and-peak-timed-again) has the latest commit that was timed.
 
 ## Capacity and peak
 
@@ -111,3 +111,39 @@ go test -tags seccomp -count 1 ./bench -run '^$' -benchtime 1x -timeout 120s -be
 | Lost or doubled, of 3,377 acknowledged writes | 0 | 0 |
 
 This benchmark does not report its generator's lateness. The restart of all nodes was not timed.
+
+## Capacity and peak, timed again
+
+The new commit is "journal: time the judge of demand again". The command, the kind of machine and the order are those of [the first section](#capacity-and-peak), and 0.4.0 ran again too.
+
+| | 0.4.0 | New | Target |
+|---|---|---|---|
+| **The highest rate of writes,** a second | 2,804, 2,966, 2,924 | 3,023, 3,476, 3,039 | |
+| The bare app's, with fsync | 1,824, 1,964, 2,036 | 1,997, 1,785, 1,899 | |
+| With its syncs off | 5,148, 5,748, 5,634 | 5,353, 5,228, 5,388 | |
+| Against the first | 1.54, 1.51, 1.44 | 1.51, 1.95, 1.60 | 2 |
+| Against the second | 0.54, 0.52, 0.52 | 0.56, 0.66, 0.56 | 0.8 |
+| CPU for each, in µs: the app | 563, 551, 519 | 457, 517, 453 | |
+| The primary's node | 1,129, 1,066, 965 | 997, 992, 939 | |
+| The nearest backup's node | 407, 379, 315 | 311, 300, 284 | half |
+| Bytes to it, as one part in | 56.6, 57.1, 54.6 | 62.1, 59.6, 62.5 | 40 |
+| **At 6,000 requests/s,** in ms: a write's median excess | 8.5, 9.3, 7.1 | 5.1, 5.2, 5.3 | 4 |
+| Its p99 | 26.5, 22.1, 18.6 | 15.2, 16.2, 15.1 | the next row + 10 |
+| The bare app's p99 | 5.8, 5.7, 5.7 | 5.4, 6.2, 6.8 | |
+| A read's median wait | 1.6, 1.7, 1.4 | 1.4, 1.4, 1.4 | 1.2 |
+| Its p99 | 7.6, 6.2, 5.0 | 5.4, 5.7, 5.6 | 5 |
+| Cuts a second | 251, 235, 288 | 545, 532, 529 | |
+| CPU for each request, in µs: the app | 391, 416, 383 | 389, 401, 396 | |
+| The primary's node | 537, 563, 531 | 531, 525, 526 | |
+| Its flusher | 34, 35, 34 | 5, 4, 5 | |
+| Both, as a multiple of the app's | 1.46, 1.44, 1.48 | 1.38, 1.32, 1.34 | 0.7 |
+| The nearest backup's node | 112, 116, 111 | 85, 87, 85 | half |
+| Bytes to it, as one part in | 54.0, 54.2, 52.9 | 52.7, 53.0, 53.1 | 40 |
+| The generator's p99 lateness, in ms | 1.9, 1.4, 1.2 | 1.4, 1.4, 1.6 | 2 |
+| **In both,** the host withheld the processors, in s in all | **21.5,** 6.1, 0.7 | 3.3, 0.7, 4.1 | |
+
+By the medians, a write waits 3.3 ms less, and 6.9 ms less at its p99. The highest rate is 4% higher, and a backup takes 21 to 24% less CPU. None of those ranges meet.
+The host was noisier for 0.4.0, which flatters these gains: against its quietest run, the third, the waits are 1.9 and 3.4 ms less, and **a read's p99 is still 0.6 ms worse.**
+The primary's saving is mostly its flusher's.
+
+The target for bytes is met. That for a write's p99 is met twice, and missed by under 0.1 ms in the second run. **All others are missed.** The storm was not timed again.
