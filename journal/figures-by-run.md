@@ -26,7 +26,7 @@ Each column is one run of 0.3.0 on twelve shared virtual machines of 8 cores, wi
 | The same for the clients' host, mean | 19 | 17 | 13 | 11 | 10 |
 | The load generator's lateness at p99, ms | 6.7 | 3.6 | 2.1 | 2.5 | 1.9 |
 
-![The writes' p99 excess through the reference day](../docs/day.svg)
+![The writes' p99 excess through the reference day](day-of-0.3.0.svg)
 
 **None of these waits counts by the benchmark's own rules.** Those allow the generator 2 ms of lateness. On the generated days the power was also cut
 3 and 4 minutes late, at a third of the peak or less, so only their cut-off is timed as a failover.

@@ -123,3 +123,52 @@ Of seven full copies, half had ended after 95 s, and the last after 170 s, again
 
 **The question for separate machines.** Stalled gateways now leave their load balancer, votes are lent sooner, and the gate is shorter. Stalls were only imitated on one machine, which also cannot hold five copies of 8 GiB.
 What sets the score on real hosts now, at `session` and at `linearizable`, and what does the bare container score on such a host in the same hour?
+
+One day at each level, in turn, on the same fourteen machines, at the commit "journal: add a pair of runs with few writes". That is before the reviews' fixes, and with a cheaper flight that was then taken out.
+All four faults came within 13 ms of their time. The bare container ran beside the first day, on a machine that it shared with its clients. These are single runs, on hosts with other tenants.
+
+| | Bare | `session` | `linearizable` |
+|---|---|---|---|
+| Promises broken | 0 | 0 | 0 |
+| Writes in doubt; without a key and broken off | | 4; 3 | 4; 5 |
+| The generator's p99 lateness, in ms | 1.0 | **4.5, so its waits do not count** | 1.0 |
+| Mean wait, in ms | 88.6 | 21.0, or 0.24× | 58.7, or 0.66× |
+| Its network time | | 12.1 | 41.2 |
+| Its excess away from faults and moves | | 8.0 | 14.4 |
+| **Score,** in ms | 3.9 | **140** | **177** |
+| p99 excess of reads: Asia; Europe; America | 3; 3; 4 | 25; 37; 52 | 49; 35; 103 |
+| Of writes | 0 | 41; 50; **140** | 55; 58; **177** |
+| Writes resume after the power loss; the cut-off, in s | | 1.0; 1.1 | 1.1; 1.4 |
+| Moves, and their longest stop | | 4; 349 ms | 5; 298 ms |
+| Full copies begun | | 8 | 8 |
+
+The bare container's writes show no excess, since their floor includes a voter's round trip.
+
+| Mean, in ms | Excess | Against the limit | Far copy | Sent late | Retrying | Client's trip | Forwarding | Queue | App | Commit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **`session` reads:** typical | 4.4 | 1.7× | 0 | 0.1 | 0 | 2.4 | 1.1 | 0.1 | 0.7 | 0 |
+| The slowest 1% | 90 | | **32** | 2 | 1 | 11 | 12 | **29** | 3 | 2 |
+| **`session` writes:** typical | 9.6 | 3.0× | | 0.2 | 0 | 2.8 | 0.9 | 0.5 | 1.1 | **4.0** |
+| The slowest 1% | 152 | | | 1 | 8 | 6 | 22 | **49** | 16 | **52** |
+| **`linearizable` reads:** typical | 10.5 | 4.0× | 0 | 0.1 | 0 | 2.6 | 3.0 | 1.1 | 1.2 | 2.5 |
+| The slowest 1% | 117 | | 0 | 0 | 5 | 7 | **76** | 13 | 5 | 13 |
+| **`linearizable` writes:** typical | 10.1 | 3.2× | | 0.1 | 0 | 2.4 | 0.9 | 0.6 | 1.2 | **5.0** |
+| The slowest 1% | 256 | | | 0 | 45 | 5 | 58 | **67** | 17 | **64** |
+
+| Percent of the time, at `session` | Computing | Withheld | Idle | Cores: node; app |
+|---|---|---|---|---|
+| **Europe's peak, 500 to 598 s:** the primary | 50 | 3 | 46 | 1.9; 1.3 |
+| the clients' machine | 19 | **55** | 25 | |
+| **After the cut-off, 1,205 to 1,290 s:** the heir | 51 | **20** | 28 | 2.2; 1.3 |
+| the other machine at its site | 14 | 4 | 82 | 0.6; 0 |
+
+### What stands in the way
+
+1. **One minute sets both scores:** the one after the cut-off. Of the slowest 1% of writes, 69% and 90% were due within a minute of a fault. The next worst figure for writes is 50 to 58 ms.
+   The heir's host withheld 20 and 26% of its time, and the heir was America's only copy for those 20 s. It stayed the primary for 115 and 57 s, while its neighbour was three quarters idle.
+2. **A useless copy began in that minute, both times.** Six to eight seconds into the cut-off, the planner dropped a copy in Asia and began 8 GiB on the near voter. Thirteen to fifteen seconds later the node was back, and that copy was dropped.
+   The writes' p99 was 190 to 270 ms until about then, and near 100 after. That is no proof of cause. To try: begin no copy while a failover's backlog lasts, or before the node has been away for half a minute.
+3. **Even the calmest stretches miss the target.** With 3,400 requests/s the writes' p99 excess was 10 to 15 ms, and at the peak 20 to 30. A typical write is no quicker than on the day before.
+4. **The mean at `linearizable` could meet its target on network time alone,** which is 0.46×. Its excess is 14 ms, of which 11 are waits for a quorum beyond the floor.
+5. **The planner still went by way of New York at `linearizable`,** for 41 s, and after the power loss at `session` it gave up Seoul's copy and then built another there.
+6. **The clients' own host can void a day.** It withheld 55% at Europe's peak, and the reads' median excess rose from 3 to 15 ms, though the primary was half idle.
