@@ -151,3 +151,23 @@ A node's start took about 370 ms of CPU before it dialled a peer, with 600 servi
 
 With 400 services on three nodes, first answers after a restart of all took a median of 2.3 s, against 2.8 s for 0.4.0 with its unconfined containers.
 With 600 on six nodes they took 11 s, in a run in which the whole machine stood still for seconds, at a load average of 234. **So the target of 3 s is shown only at the small size.**
+
+## At full size, with dozing
+
+Twelve nodes of two cores, 1,000 services and 500 wakes at once, on a 32-core virtual machine that ran nothing else. 281a6441, whose services sleep, and eeb3532c, whose services doze, ran in turn.
+
+```sh
+go test -tags seccomp ./bench -run '^$' -benchtime 1x -bench '^BenchmarkStorm$' -storm-seeds 1 -storm-phases wake -cores 2
+```
+
+| Three runs, in ms | Asleep | Dozing |
+|---|---|---|
+| The wakes' median | 2,822, 2,135, 2,015 | 288, 250, 294 |
+| Their worst | 6,019, 4,920, 4,561 | 896, 650, 589 |
+| The other services' p99 before | 18, 21, 18 | 19, 18, 17 |
+| Meanwhile | 53, 78, 42 | 95, 89, 71 |
+| Their worst wait until the crowd sleeps again | 72 to 84 | **498 to 533** |
+| The host withheld the processors, in s | 97, 28, 7 | 4, 2, 19 |
+
+No request went unanswered, no node was taken for down, and no write was lost or doubled. Wakes are seven times as quick, but **the neighbours' p99 misses its target of 2× by more than before.**
+The storm is shorter, so that p99 is of some 200 requests in place of 1,000. The neighbours' worst wait afterwards is six times as long, and was not traced. Starting 500 apps to doze again is the first suspect.
