@@ -114,7 +114,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - The process that answers a tenant's `sendfile` has not run on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
 - Clients may have half of a node's descriptors and apps three eighths. The spool's files and strangers at the admin and peer ports come out of the last eighth, so by calculation several floods at once can still use up a limit of 65,536.
 - Names that the kernel has cached for an app count as its memory, though they could be dropped.
-- **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/reference/security.md#fair-shares), its logs included. A tenant that has nothing on the node yet may find only 72 MiB for its image.
+- **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/reference/security.md#a-filling-disk), its logs included. A tenant that has nothing on the node yet may find only 72 MiB for its image.
   A tenant that is [held at its floor](bugs/a-tenants-burst-took-a-neighbours-room.md) still gains 8 MiB every 20 s. What its apps have written and no cut has logged is not limited by that floor.
   All this needs a disk about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then.
   Scratch does not count towards a tenant's earlier limit, and any tenant that fills a disk can get scratch beyond a sixteenth of it taken back from others. To try: scale the limit with the size of the disk.
@@ -122,7 +122,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   For memory that takes a node whose other tenants hold over a quarter of it. An app with 97% of its memory in use is stopped if it rereads the other 3% within 2 s, even if it answers well enough.
 - **Two tenants that each have 13 GiB or more at a node give way at about the same time,** and a smaller tenant can take the room of a larger one. An image counts only once it is stored. Placement does not know how much room a tenant's image must leave.
   Scratch is looked at ten times a second, so a fast writer can pass its limit for a moment at each start, and a neighbour's writes may be refused until that is given back.
-  A tenant's [earlier limit](../docs/reference/security.md#fair-shares) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
+  A tenant's [earlier limit](../docs/reference/security.md#a-filling-disk) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
 - The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the operator's apps for writes' streams, and closed ones whose last 64 KiB are unsent.
   It has been tested with a small limit, and never against a pool that was really full.
 - By reading, [the quarter of a disk's last room that a tenant's images and imports leave](bugs/a-tenant-took-the-last-room-for-deploys.md) may be too little for another's deploy. An image that a node fetches for a copy need not leave it.
@@ -152,7 +152,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - Live readers may still restart in an overload of a one-core node. Since they were given longer to drain, **one was started in 6 overloads** on one core, and none in 27 on two. That is too few to show a gain.
 - **A failover at 80% of one core takes 8 s or more to pass at `linearizable`,** since [attempts that are left cost the spare CPU](demand.md#why-a-failover-at-80-still-does-not-pass). The reader that restarts at a failover is slow for seconds, so its reads wait for the primary's cuts.
 - While a primary is near its capacity, reads move between it and a nearby copy about once a second, and waits swing with them. **The reopening app's waits were not normal again after a stall in three runs of four.**
-- **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/reference/http.md#overload). Where clients send no keys, requests count where they
+- **Only keyed writes are counted exactly once in demand.** Other requests are estimated from those. Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and again after each move. The slow lock's p99 just misses its bound with one seed in eight.
 - A node that has handed over as it stops often logs `stopping without a handover`, because success ends the context first.
@@ -251,9 +251,9 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - A database is known [only by its port](bugs/a-proxy-called-from-the-loopback.md).
 - `check` tries `early_start` for a bounded time.
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
-- Each release stores all of a service's images again. Sidecars have no secrets of their own.
+- Each release stores all of a service's images again.
 - Two containers of a service cannot listen on one port, so `init --compose` [refuses such a file](compose.md#what-is-left). The converter was never run against a registry.
-- **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. It was tested only on the hybrid of cgroup v1 and v2.
+- [`exec`](exec.md) was tested only on the hybrid of cgroup v1 and v2.
 
 ## Apps that get little from readers
 
@@ -278,7 +278,6 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - Seen once: closed calls use up all 512 places of `uses` if the callee never closes. By reading, the relay's keep-alive probes free each after about 75 s.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: a sidecar that needs the network may fail a rehearsal.
-- By reading: `tenant create --reopen` may lose its option before any node is upgraded.
 - By reading: a restore of a backup, which numbers its files anew, drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).
 - By reading: more than f dead sites still seal a directory after a lossless restart.
 - By reading: proofs of clean stops that come from consistent snapshots may count as lossless.
@@ -300,8 +299,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-runs-at-df8a52f8).
 - **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.
 - No test shows that a leader has a quorum confirm [a `move` that has nothing to do](bugs/a-move-succeeded-with-the-primary-elsewhere.md).
-- A machine has room for the kernel's programs of at most 64 nodes. Beyond that, as beside other clusters, some tests of killed workers are skipped, and `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF` can fail.
-- **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
+- On a kernel without BTF, a machine has room for [the kernel's programs](many-nodes.md) of at most 64 nodes. Beyond that, as beside other clusters, some tests of killed workers are skipped, and `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF` can fail.
 - **The product had grown to about 83,600 lines by 0.4.0, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
   To try: streams without gRPC, which `peer` uses for nothing else. That needs a new version of the peer protocol, and has not been timed.
 - The decisions of `rollout` and of the permits are not in pure code, so the simulation does not reach them.

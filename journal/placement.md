@@ -1,6 +1,6 @@
 # Placement
 
-The rules are in [docs/reference/placement.md](../docs/reference/placement.md), and the main job's figures in [baseline.md](baseline.md).
+The rules are in `internal/control/placement`, what users see in [the manual](../docs/reference/placement.md), and the main job's figures in [baseline.md](baseline.md).
 
 ## The problem
 
