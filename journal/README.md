@@ -64,6 +64,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Noisy hosts](noisy-hosts.md) | What should leave a starved machine, and when: its vote, its primary or its copy? |
 | [Stolen time and load](stolen-time.md) | What does an idle machine show of how its host will treat it at the peak? |
 | [When a primary flees](fleeing.md) | What do a starved host, a move and a lent vote really cost, and when does leaving pay? |
+| [After a failover](after-a-failover.md) | When is an absent copy replaced, and when does a strained heir hand back? |
 | [The bad seconds of a day](bad-seconds.md) | What spends a continent's one slow request in a hundred, and what spares it? |
 | [Nodes that limp](limping.md) | When should a primary leave a machine that is alive, but stalled or lossy? |
 | [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |

@@ -125,6 +125,7 @@ func (h *hosted) consultPlanner(g mover.Group) {
 	situation := placement.Situation{
 		Now: epoch.Add(h.at), Network: c.topology.Network, History: &c.history,
 		F: f, MaxCopies: maxCopies, StateBytes: h.StateBytes, Primary: g.Primary, Obstacle: g.Obstacle(), Busy: g.Busy,
+		Suffered: g.Toll,
 	}
 	for _, n := range g.Nodes {
 		situation.Nodes = append(situation.Nodes, reconcile.ForPlanner(n, c.topology, h.StateBytes))

@@ -70,14 +70,21 @@ func (t *Toll) Observe(now time.Time, w Waits, commitTrip time.Duration, strain 
 
 // PaysForFlight reports whether the clients would have been spared a flight's price by now, had the primary
 // left at the best moment, for a node at which each request waits that much too long.
-func (t *Toll) PaysForFlight(there time.Duration) bool {
+func (t *Toll) PaysForFlight(there time.Duration) bool { return t.pays(there, flightPrice) }
+
+// PaysForMove is the same for a move that will not be undone. That costs half of a flight, or price if it is more.
+func (t *Toll) PaysForMove(there time.Duration, price float64) bool {
+	return t.pays(there, max(price, flightPrice/2))
+}
+
+func (t *Toll) pays(there time.Duration, price float64) bool {
 	spared := 0.0
 	for _, span := range slices.Backward(t.spans) {
 		spared += (span.wait - there).Seconds() * span.length.Seconds()
 		if spared <= 0 { // Lately, staying has been no worse.
 			return false
 		}
-		if spared >= flightPrice {
+		if spared >= price {
 			return true
 		}
 	}

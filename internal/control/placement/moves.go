@@ -58,17 +58,19 @@ func (p *Planner) awaited(s *survey, add Step) map[int]time.Duration {
 	return within
 }
 
+// candidates returns the sites that may have the primary, its own among them.
+func (m *Memory) candidates(s *survey) []int {
+	return slices.DeleteFunc(slices.Clone(s.ready), func(site int) bool {
+		isAvoided := s.Network.sites[site] == m.Avoided && s.Now.Before(m.AvoidUntil)
+		// The primary would only flee again, if a pin took it back to an ailing node.
+		return site != s.primary && (isAvoided || site == s.pin && s.holder[site].Health.Ails())
+	})
+}
+
 // movePrimary returns the best move, or the zero Step. within says which copies are awaited.
 func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]time.Duration) Step {
 	present, soon = present.forMove(s), soon.forMove(s)
-	m, candidates, awaited := &p.Memory, s.ready, slices.Sorted(maps.Keys(within))
-	if avoided, known := s.Network.index[m.Avoided]; known && avoided != s.primary && s.Now.Before(m.AvoidUntil) {
-		candidates = without(candidates, avoided)
-	}
-	// The primary would only flee again, if a pin took it back to an ailing node.
-	candidates = slices.DeleteFunc(slices.Clone(candidates), func(site int) bool {
-		return site != s.primary && site == s.pin && s.holder[site].Health.Ails()
-	})
+	m, candidates, awaited := &p.Memory, p.Memory.candidates(s), slices.Sorted(maps.Keys(within))
 	// A site earns its move while its copy is on the way.
 	gains := make([]float64, len(s.holder))
 	for _, site := range slices.Concat(candidates, awaited) {
@@ -81,6 +83,9 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	p.moves = p.moves.renew(s, gains, max(least, movePrice/time.Hour.Seconds()))
 
 	to := present.best(candidates, -1)
+	if s.isPassedBy(present, candidates, to) {
+		to = present.best(without(candidates, to), -1)
+	}
 	step := Step{Kind: Move, Node: s.holder[to].Name, Site: s.Network.sites[to], from: s.Network.sites[s.primary]}
 	if to != s.primary && to == s.pin {
 		step.Reason = fmt.Sprintf("the primary is pinned to %s", step.Site)
@@ -117,6 +122,17 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	}
 	step.Waiting = cmp.Or(s.whyNotFor(w.gain), step.Waiting)
 	return step
+}
+
+// isPassedBy reports whether a site is best only while demand passes from one busier region to another.
+// The primary then goes straight to the second, since a stop on the way would hold up writes once more.
+func (s *survey) isPassedBy(present *model, candidates []int, site int) bool {
+	if site == s.primary || site == s.pin || present.share(site) >= halfwayShare {
+		return false
+	}
+	later := newModel(s, s.History.forecast(s.Now, s.Network, s.window, 2*halfwayWait)).forMove(s)
+	next := later.best(candidates, -1)
+	return s.Network.rtt[next][site] > regionRTT && s.Network.rtt[next][s.primary] > regionRTT
 }
 
 // moved notes that a move begins.
@@ -163,6 +179,9 @@ func (m *Memory) noteMove(s *survey) {
 		m.MovedTo, m.Bounces = "", 0
 	case s.Obstacle != "":
 	case m.MovedTo != s.Network.sites[s.primary]:
+		if m.Measured && m.MovedTo != m.Avoided { // It ran there for a while, so other sites' bounces do not count.
+			m.Bounces = 0
+		}
 		m.Bounces = min(max(m.Bounces, 0), maxBounces)
 		m.Avoided, m.AvoidUntil = m.MovedTo, s.Now.Add(firstAvoid<<m.Bounces)
 		m.MovedTo, m.Bounces = "", m.Bounces+1

@@ -95,6 +95,8 @@ type Planner struct {
 	refusal refusal
 	// began is when each copy in transit is thought to have begun.
 	began map[id.Site]time.Time
+	// missed has the nodes whose copies have been away since the last move.
+	missed map[id.Node]bool
 	// cacheWishes is since when a cache would have paid, by site.
 	cacheWishes map[id.Site]time.Time
 }
@@ -126,7 +128,9 @@ func (p *Planner) Look(situation Situation) Outlook {
 		rates, window = s.present(patience)
 		present = newModel(s, rates)
 	}
+	s.window = window
 	p.Memory.noteMove(s)
+	p.noteMissed(s)
 	p.noteHardship(s, present)
 	future := newProspects(s, present, window, p.Memory.spell(s.Now))
 	p.Memory.notePaid(s, future)
@@ -139,6 +143,10 @@ func (p *Planner) Look(situation Situation) Outlook {
 	}
 	add := p.addCopy(s, future)
 	move := p.movePrimary(s, present, soon, p.awaited(s, add))
+	isDue := move.Kind != "" && move.Waiting == ""
+	if back := p.handBack(s, present, soon); back.Kind != "" && !isDue {
+		move = back
+	}
 	for _, step := range []Step{move, dropSecond(s), p.replaceCopy(s, future), add, p.giveBack(s)} {
 		if step.Kind != "" {
 			step.Waiting = cmp.Or(p.obstacle(s), step.Waiting)
@@ -163,7 +171,7 @@ func (p *Planner) Took(now time.Time, step Step) {
 	switch {
 	case step.Kind == Move:
 		p.Memory.moved(now, step.from, step.Site)
-		p.moves, p.hardships = nil, nil
+		p.moves, p.hardships, p.missed = nil, nil, nil
 	case step.Copy.Node != "":
 		p.Memory.LastCopy, p.refusal = now, refusal{}
 	}

@@ -64,6 +64,8 @@ type Situation struct {
 	WeakReads bool
 	// Busy is [mover.Group.Busy].
 	Busy bool
+	// Suffered is [mover.Group.Toll].
+	Suffered limp.Toll
 	// Instance says that the group is one key's, and so has few users.
 	Instance bool
 
@@ -90,6 +92,8 @@ type survey struct {
 	// hardshipLasts says that a few clients have waited for long enough to earn a slow app's restart.
 	// primaryStays says that there are too few to earn any move, wherever they are.
 	hardshipLasts, primaryStays bool
+	// window is the one over which the present demand is averaged.
+	window int
 	// visitorsStreams counts the open streams of the clients who would gain by a move.
 	visitorsStreams int
 }

@@ -208,6 +208,7 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 		Needs: placement.Resources{DiskBytes: diskspace.ForCopy(stateBytes), MemoryBytes: max(declared.MemoryBytes, minMemoryBytes), CPUs: declared.CPUs},
 	}
 	s.Restart, s.WeakReads, s.Instance = r.restart(), r.cfg.Spec().HasWeakReads(), id.IsInstance(r.cfg.Service.Name)
+	s.Suffered = g.Toll
 	accounts, demand := r.cfg.Balancer.View(), r.demand()
 	for _, n := range g.Nodes {
 		node := ForPlanner(n, topology, stateBytes)
