@@ -174,6 +174,9 @@ func (m *Mount) move(to *volume.View) ([]volume.Change, error) {
 	if stored := m.fs.undo.end(); err == nil {
 		err = m.refreshPages(m.withinFiles(stored))
 	}
+	if err == nil {
+		err = m.fetchChangedAttrs(changes)
+	}
 	return changes, err
 }
 

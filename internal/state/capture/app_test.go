@@ -203,6 +203,8 @@ func (p puppet) do(c call, o *outcome) (err error) {
 			return err
 		}
 		return errors.Join(unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB), unix.Close(fd))
+	case "makeAndRemove":
+		return errors.Join(os.WriteFile(c.Path, nil, 0o666), unix.Unlink(c.Path))
 	case "put":
 		return os.WriteFile(c.Path, c.data(), 0o666)
 	case "tree":
@@ -210,6 +212,11 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return err
 	case "stats":
 		o.Stats, err = readStats()
+		return err
+	case "stored": // the attributes that the kernel has stored, whether or not it takes them for valid
+		var st unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, c.Path, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &st)
+		o.Text = fmt.Sprint(st.Mtime.Sec*1e9+int64(st.Mtime.Nsec), st.Ctime.Sec*1e9+int64(st.Ctime.Nsec), st.Nlink, st.Mode)
 		return err
 	case "statfs":
 		var st unix.Statfs_t

@@ -54,7 +54,6 @@ func (fs *fileSystem) createUnnamed(
 		out.SetEntryTimeout(0)
 		fs.nodes.touch(attr.Inode)
 		fs.nodes.orphan(attr.Inode)
-		defer fs.outdateAttrs(dir)
 		return fs.view.Unlink(dir, name, now)
 	})
 }

@@ -12,7 +12,6 @@ import (
 )
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	fs.answers.askedAgain(in.Pid)
 	if name == "." || name == ".." {
 		return fs.lookUpByHandle(in, name, out)
 	}
@@ -120,7 +119,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		if err := fs.markIfLayersDir(attr, name, now); err != nil {
 			return err
 		}
-		fs.noteNewNames(in.Pid, volume.Inode(in.NodeId))
+		fs.noteNewNames(volume.Inode(in.NodeId))
 		fs.noteMade(attr.Inode)
 		defer fs.noteCreation(attr)
 		defer fs.nodes.touch(attr.Inode)
@@ -183,7 +182,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 		if err != nil {
 			return err
 		}
-		fs.noteNewNames(in.Pid, volume.Inode(in.NodeId))
+		fs.noteNewNames(volume.Inode(in.NodeId))
 		fs.awaitTimes(attr.Inode, in.Pid)
 		defer fs.noteNameChange("linked", attr)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
@@ -216,7 +215,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 		defer fs.dropListing(dir)
 	}
 	return fs.change(func(now int64) error {
-		defer fs.noteNewNames(in.Pid, toDir)
+		defer fs.noteNewNames(toDir)
 		defer fs.noteArrival(fromDir, from) // A whiteout or an exchange leaves a file there.
 		defer fs.noteArrival(toDir, to)
 		return fs.displace(in.Pid, fromDir, from, func() error {
@@ -240,7 +239,7 @@ func (fs *fileSystem) displace(thread uint32, dir volume.Inode, name string, op 
 	if err := op(); err != nil {
 		return err
 	}
-	fs.noteNewNames(thread, dir)
+	fs.noteNewNames(dir)
 	if !attr.IsRegular() { // the kernel keeps a regular file's ctime itself
 		fs.outdateAttrs(attr.Inode)
 	}

@@ -148,7 +148,7 @@ func (g guarded) Open(c <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fus
 }
 
 func (g guarded) Create(c <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return g.after(&in.InHeader, func() fuse.Status { return g.fileSystem.Create(c, in, name, out) })
+	return g.changing(&in.InHeader, func() fuse.Status { return g.fileSystem.Create(c, in, name, out) })
 }
 
 func (g guarded) Tmpfile(c <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
@@ -160,37 +160,38 @@ func (g guarded) Mkdir(c <-chan struct{}, in *fuse.MkdirIn, name string, out *fu
 	if g.namesWorkshop(&in.InHeader, name) {
 		return g.lendWorkshop(&in.InHeader, out)
 	}
-	return g.after(&in.InHeader, func() fuse.Status { return g.fileSystem.Mkdir(c, in, name, out) })
+	return g.changing(&in.InHeader, func() fuse.Status { return g.fileSystem.Mkdir(c, in, name, out) })
 }
 
 func (g guarded) Mknod(c <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return g.after(&in.InHeader, func() fuse.Status { return g.fileSystem.Mknod(c, in, name, out) })
+	return g.changing(&in.InHeader, func() fuse.Status { return g.fileSystem.Mknod(c, in, name, out) })
 }
 
 func (g guarded) Symlink(c <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return g.after(in, func() fuse.Status { return g.fileSystem.Symlink(c, in, target, name, out) })
+	return g.changing(in, func() fuse.Status { return g.fileSystem.Symlink(c, in, target, name, out) })
 }
 
 func (g guarded) Link(c <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return g.after(&in.InHeader, func() fuse.Status { return g.fileSystem.Link(c, in, name, out) })
+	return g.changing(&in.InHeader, func() fuse.Status { return g.fileSystem.Link(c, in, name, out) })
 }
 
 func (g guarded) Unlink(c <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return g.after(in, func() fuse.Status { return g.fileSystem.Unlink(c, in, name) })
+	return g.changing(in, func() fuse.Status { return g.fileSystem.Unlink(c, in, name) })
 }
 
 func (g guarded) Rmdir(c <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return g.after(in, func() fuse.Status { return g.fileSystem.Rmdir(c, in, name) })
+	return g.changing(in, func() fuse.Status { return g.fileSystem.Rmdir(c, in, name) })
 }
 
 func (g guarded) Rename(c <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
-	return g.after(&in.InHeader, func() fuse.Status { return g.fileSystem.Rename(c, in, from, to) })
+	rename := func() fuse.Status { return g.fileSystem.Rename(c, in, from, to) }
+	return g.changing(&in.InHeader, rename, g.renamed(in, from, to)...)
 }
 
 func (g guarded) SetXAttr(c <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return g.after(&in.InHeader, func() fuse.Status { return g.fileSystem.SetXAttr(c, in, name, value) })
+	return g.changing(&in.InHeader, func() fuse.Status { return g.fileSystem.SetXAttr(c, in, name, value) })
 }
 
 func (g guarded) RemoveXAttr(c <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return g.after(in, func() fuse.Status { return g.fileSystem.RemoveXAttr(c, in, name) })
+	return g.changing(in, func() fuse.Status { return g.fileSystem.RemoveXAttr(c, in, name) })
 }

@@ -26,6 +26,11 @@ type listings struct {
 
 func (fs *fileSystem) keepsListings() bool { return !fs.opts.Follow && !fs.standingBy.Load() }
 
+// noteNewNames must come between a change to a directory and its answer.
+func (fs *fileSystem) noteNewNames(dir volume.Inode) {
+	fs.nodes.withNode(dir, func(n *node) { n.listings.mixed = n.listings.begun })
+}
+
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if fs.keepsListings() && fs.visit.Load() == nil {
 		return fuse.ENOSYS // The kernel never asks again.

@@ -42,15 +42,14 @@ type node struct {
 	name      string       // and under which name
 	displaced bool         // an advance has taken a name from it since
 
-	touched      bool      // opened, truncated or prefetched, so its pages must not be prefetched
-	staleAttrs   bool      // it has been closed since the kernel was last told them
-	pinned       bool      // by the flusher, when the mount was a standby
-	cursor       dirCursor // of a directory
-	listings     listings
-	answerUnused bool // see answers.go
-	calls        lastCalls
-	direct       directCall
-	rest         rest
+	touched    bool      // opened, truncated or prefetched, so its pages must not be prefetched
+	staleAttrs bool      // it has been closed since the kernel was last told them
+	pinned     bool      // by the flusher, when the mount was a standby
+	cursor     dirCursor // of a directory
+	listings   listings
+	calls      lastCalls
+	direct     directCall
+	rest       rest
 }
 
 // handle is an open file or directory.
