@@ -164,6 +164,7 @@ func (m *Mount) move(to *volume.View) ([]volume.Change, error) {
 		flushed = m.link.BeginPass()
 	}
 	changes, err := m.advanceView(to)
+	toFetch := m.fs.shortenAnswers(changes)
 	if err == nil {
 		err = m.refreshKernel(changes, flushed)
 	}
@@ -174,8 +175,8 @@ func (m *Mount) move(to *volume.View) ([]volume.Change, error) {
 	if stored := m.fs.undo.end(); err == nil {
 		err = m.refreshPages(m.withinFiles(stored))
 	}
-	if err == nil {
-		err = m.fetchChangedAttrs(changes)
+	if err == nil && len(toFetch) > 0 {
+		err = m.link.Stat(nodesOf(toFetch...))
 	}
 	return changes, err
 }

@@ -213,6 +213,10 @@ func (p puppet) do(c call, o *outcome) (err error) {
 	case "stats":
 		o.Stats, err = readStats()
 		return err
+	case "lstat":
+		return unix.Lstat(c.Path, new(unix.Stat_t))
+	case "fstat":
+		return unix.Fstat(p.fds[c.Slot], new(unix.Stat_t))
 	case "stored": // the attributes that the kernel has stored, whether or not it takes them for valid
 		var st unix.Statx_t
 		err := unix.Statx(unix.AT_FDCWD, c.Path, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &st)

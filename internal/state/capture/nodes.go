@@ -46,6 +46,7 @@ type node struct {
 	staleAttrs bool      // it has been closed since the kernel was last told them
 	pinned     bool      // by the flusher, when the mount was a standby
 	cursor     dirCursor // of a directory
+	expiry     expiry
 	listings   listings
 	calls      lastCalls
 	direct     directCall

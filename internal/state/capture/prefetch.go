@@ -73,7 +73,7 @@ func (fs *fileSystem) noteMiss(dir volume.Inode) {
 	})
 }
 
-// keepPrefetching does whatever prefetching falls due, until the mount closes.
+// keepPrefetching does whatever prefetching falls due, and lets calm files' attributes be cached, until the mount closes.
 func (m *Mount) keepPrefetching() {
 	for {
 		select {
@@ -83,6 +83,8 @@ func (m *Mount) keepPrefetching() {
 			if batch := m.fs.nextBatch(dir); len(batch) >= minOffered {
 				m.offer(dir, batch)
 			}
+		case inode := <-m.fs.calm:
+			m.letAnswersLast(inode)
 		case <-m.fs.prefetch.treeDue:
 			m.prefetchTree()
 		}
@@ -194,7 +196,7 @@ func (fs *fileSystem) listOffered(dir volume.Inode, out *fuse.DirEntryList) fuse
 		}
 		fs.nodes.refresh(attr.Inode)
 		if fs.opts.Follow {
-			entry.SetAttrTimeout(cacheTime) // no advance can overtake this answer
+			entry.SetAttrTimeout(fs.attrTime(attr.Inode, cacheTime)) // no advance can overtake this answer
 		} else if !attr.IsRegular() {
 			entry.SetAttrTimeout(0) // the app can overtake this one
 		}

@@ -170,8 +170,9 @@ func (m *mount) stat(files []File) error {
 		} else if err != nil {
 			return err
 		}
-		var st unix.Stat_t
-		if err := errors.Join(unix.Fstat(fd, &st), unix.Close(fd)); err != nil {
+		// A plain stat could return while another thread is still storing them.
+		err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		if err := errors.Join(err, unix.Close(fd)); err != nil {
 			return err
 		}
 	}
