@@ -82,6 +82,7 @@ Three things rested on directory handles, or met the kernel's copy.
 
 Each change of a name cost a getattr, which [the page on capture](capture.md#round-trips-for-a-rollback-journal) had blamed on the kernel. The mount's own notification caused it.
 That is needed only while another thread may hold an unused answer, and a thread has used its answer once it asks again (`answers.go`).
+That has since gone: [a directory that keeps changing now costs a getattr at each use](bugs/a-stat-met-attributes-that-were-half-stored.md), and the table above is from before.
 
 The tests of listings, holes and idle files also pass on Debian's Linux 6.1 and 6.12, under emulation.
 

@@ -74,8 +74,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Nodes and apps
 
-- **An app can be shown a directory's old mtime just after a rename.** `TestAnOldAnswerDoesNotHideAChangeToADirectory` failed so once, in a full run of the tests at c5211220, and has not been traced or reproduced.
-  The first suspect is `capture/answers.go`, which tells the kernel of a change only if another thread may hold older attributes. To try: tell it every time, as 0.4.0 did, and compare under load.
 - **A voter that is restored with its memory can lose a write, if nobody within reach knows of its later self:** `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing`. [Two cures were built, and neither was kept](restored-memory.md).
 - **A reboot needs every holder of its proof:** `TestARebootOutlivesTheLossOfItsProofsHolder`. [Any cure lets an old disk vote](bugs/a-clean-restart-needed-its-one-holder.md), as does one for [a node that is cut off as it stops](bugs/a-clean-restart-left-no-proof.md#what-remains).
 - **A write that hangs costs a service its live readers until the app next starts,** as one whose connection the app drops does. If the app never lets go of it, readers are shown nothing for five minutes, and then the app is restarted.

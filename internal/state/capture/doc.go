@@ -72,7 +72,7 @@
 //   - A page is locked while it is read, and a directory while a name is looked up,
 //     so the notifications that replace them wait for the answer.
 //   - The kernel drops an answer to getattr that a notification has overtaken.
-//     Attributes in any other answer are not cached.
+//     Attributes in any other answer are not cached. See also attributes.go.
 //   - An open of a file that has lost its name meanwhile is made to look again.
 //
 // # Standbys
