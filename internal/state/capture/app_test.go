@@ -219,7 +219,8 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return unix.Fstat(p.fds[c.Slot], new(unix.Stat_t))
 	case "stored": // the attributes that the kernel has stored, whether or not it takes them for valid
 		var st unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, c.Path, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &st)
+		const flags = unix.AT_STATX_DONT_SYNC | unix.AT_SYMLINK_NOFOLLOW
+		err := unix.Statx(unix.AT_FDCWD, c.Path, flags, unix.STATX_BASIC_STATS, &st)
 		o.Text = fmt.Sprint(st.Mtime.Sec*1e9+int64(st.Mtime.Nsec), st.Ctime.Sec*1e9+int64(st.Ctime.Nsec), st.Nlink, st.Mode)
 		return err
 	case "statfs":

@@ -73,7 +73,7 @@ func (fs *fileSystem) noteMiss(dir volume.Inode) {
 	})
 }
 
-// keepPrefetching does whatever prefetching falls due, and lets calm files' attributes be cached, until the mount closes.
+// keepPrefetching does whatever prefetching falls due, until the mount closes. It also lets answers last.
 func (m *Mount) keepPrefetching() {
 	for {
 		select {
