@@ -35,5 +35,7 @@ A change to a calm directory waits for the flusher, and the next eight uses ask.
 
 **Left, by reading.** A symlink, pipe or socket that loses one of several names can still show its old ctime so. So can any file, if the flusher has no descriptor to spare.
 
+`TestAnOldAnswerDoesNotHideAChangeToADirectory` then passed 36 runs of 36, three at a time on those cores.
+
 **Tests.** `TestTheKernelHasNewAttributesWhenAChangeReturns` and `TestTheKernelHasNewAttributesWhenAnAdvanceReturns` read what the kernel has stored, and need no race. Without the fix they fail for every kind of change.
 `TestAFileThatKeepsChangingIsAskedAboutAtEachUse` covers later changes, and `TestNoStatIsShownAttributesFromBeforeAChangeThatHasReturned` is a seeded model.
