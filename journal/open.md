@@ -68,6 +68,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **A member that has had to leave for a full disk [returns only if its own log or a replaced copy has the room](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** It cannot catch up with a state that has shrunk.
   A fast writer may still fill a replica's disk while its replacement is being copied. Images, spool and queue [still have fixed reserves](disk-account.md).
 - **A killed write's bytes can vanish if the kernel sent it through its cache [with no word](bugs/a-failed-write-stayed-in-the-cache.md#open-calls):** `TestAKilledWriteThatGaveNoWordIsNoticed`.
+- **A killed write to a set-ID file restarts the primary,** which the tests at d08790f1 did not allow: `TestAKilledWriteToASetIDFileNeedsNoRestart`. Without the restart [its bytes can vanish](bugs/a-failed-write-stayed-in-the-cache.md#open-calls).
 - **A reader's write that a kill withdraws** is not noticed as tampering. [A primary's is found while it is cached](bugs/a-failed-write-stayed-in-the-cache.md).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.

@@ -15,6 +15,7 @@ Neither is in `make test`. All runs below were single ones, on a busy machine.
 | e3180255, 638cb56c | Each limp gets its verdict. Trouble that follows the load moves it once. | The second was an expected failure. The soak demands a verdict only on each storm's first limp. The rest fail in virtual time, which is a new known issue: `TestEachOfSeveralLimpsInTurnIsFoundAsSoonAsTheFirst`. The two pull against each other, since a new fault looks like one that has followed the load. |
 | d07dddb2 | A linearizable crowd draws the primary, without the catalog and over a shared link. | Both tests had come back with a pin. Without it the primary stays, which is a new known issue: `TestALinearizableCrowdDrawsThePrimaryWithoutAPin`, in `make slow-bugs`. By calculation the reads would gain nothing, and each write 10 ms. |
 | 668b1ad8, 8a76b049, a33abb07 | On stock kernels: the usual waits, 4,000 steps, and a tutorial with three sites. | The steps were already back. `STRICT=1 KVM=1 make stock-kernels` restores the rest. **It has not been run.** Emulation keeps its longer waits. The skips on 6.1 stay: they test tenants, which a node refuses there. |
+| 5a2f12ed | After a killed write, a copy has what the app reads and nothing vanishes, with no restart. | Both fail, since the restart is the cure for the vanishing. That is a new known issue: `TestAKilledWriteToASetIDFileNeedsNoRestart`. |
 | never | The promises hold at 6,000 requests a second, 8 GiB and 70 sites. | `make promises-scale` has those sizes. **It has run only at 300 a second, 64 MiB and 6 sites,** where both levels held over some 13,000 attempts each. |
 
 ## What remains

@@ -67,6 +67,7 @@ A killed reader has no open call, and nor has a writer that dies between its cal
 
 It costs a restart after each such kill, even if the pages are all still cached, and one read in `/proc` for each write to a set-ID file. Neither was timed.
 So the two tests that kill such a writer now allow a restart there, and nowhere else. `TestNothingThatTheAppReadsAfterAKilledWriteVanishes` passes.
+The restart is a known issue, and `TestAKilledWriteToASetIDFileNeedsNoRestart` keeps both strict checks as expected failures.
 
 **Left, by reading.** Two writes come through the cache with no word before their first request: a direct one that a store races, and one that waits for the file while another call clears its bit.
 The tracepoint `fuse_request_send` would give each request's opcode and number, on the kernels that have it. That was not built.

@@ -281,6 +281,32 @@ func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 	}
 }
 
+// These are the two tests above that kill a writer, but they allow no restart.
+func TestAKilledWriteToASetIDFileNeedsNoRestart(t *testing.T) {
+	t.Parallel()
+	const sizeBytes, maxKills = 8 << 10, 3000
+	for name, c := range map[string]struct {
+		symptom string
+		expect  func(*primary)
+	}{
+		"cut":       {"a process was killed as it wrote", func(p *primary) { p.commitAndCompare() }},
+		"truncated": {"bytes that the app has read have vanished", func(p *primary) { p.expectToKeepWhatWasRead(sizeBytes) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testkit.KnownBug(t, c.symptom) {
+				return
+			}
+			p, r := startWithSetIDFile(t, withLog(t, Options{}), 0o2666, sizeBytes), newRand(t) // Older kernels keep no strays.
+			for range maxKills {
+				p.must(call{Op: "read", Len: sizeBytes})
+				write := call{Op: "write", Len: sizeBytes, Seed: r.Uint64()}
+				p.killInQueue(r, call{Op: "open", Path: "f", Flags: os.O_RDWR}, write)
+				c.expect(p)
+			}
+		})
+	}
+}
+
 // The mount could not have the kernel drop that page before the call returns.
 func TestAWriteWithNoRoomKeepsWhatItPutInALastPartialPage(t *testing.T) {
 	t.Parallel()
