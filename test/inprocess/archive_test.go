@@ -102,51 +102,6 @@ func TestAFounderThatLosesPowerBeforeItsBaseIsStoredLeavesNoGap(t *testing.T) {
 	}
 }
 
-func TestARestartOfEveryNodeBeforeAnyBaseIsStoredLeavesNoGap(t *testing.T) {
-	t.Parallel()
-	ends := map[string]func(*cluster, *machine){
-		"a shutdown": (*cluster).shutDown, "a crash": (*cluster).killProcess, "a power cut": (*cluster).powerOff,
-		"one by one": nil,
-	}
-	for name, refused := range map[string]string{"only the base fails": "_base", "the store is down": "/"} {
-		for how, end := range ends {
-			t.Run(name+"/"+how, func(t *testing.T) {
-				inBubble(t, func(t *testing.T) {
-					c, store := newArchivingCluster(t)
-					store.refused.Store(&refused)
-					c.create(specWith("never", ""))
-					c.book(c.machines[1], "first")
-					then, version := c.settledMoment(c.machines[1])
-					c.book(c.machines[1], "second")
-					for range 2 {
-						time.Sleep(time.Minute) // for checkpoints
-						for _, m := range c.machines {
-							if end != nil {
-								end(c, m)
-								continue
-							}
-							c.shutDown(m)
-							c.boot(m)
-							time.Sleep(10 * time.Second)
-							c.awaitRedundant()
-						}
-						for _, m := range c.machines {
-							if end != nil {
-								c.boot(m)
-							}
-						}
-						time.Sleep(10 * time.Second)
-						c.awaitRedundant()
-					}
-					c.book(c.machines[1], "third")
-					store.refused.Store(nil)
-					c.expectRestorable(store, then, version)
-				})
-			})
-		}
-	}
-}
-
 func TestAnOutageAsARestoreStopsTheServiceLeavesNoGap(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c, store := newArchivingCluster(t)

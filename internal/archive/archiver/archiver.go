@@ -78,7 +78,6 @@ type Archiver struct {
 	roundEnded                   notify.Signal
 	uploadedBytes                atomic.Int64
 	wasReady, pruning, departing atomic.Bool
-	needsCheckpoint              atomic.Bool
 	// pinned is the last upload of a snapshot.
 	pinned atomic.Pointer[pin]
 	// held is a base whose upload has failed, and without which the segments after it are of no use.

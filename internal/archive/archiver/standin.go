@@ -2,12 +2,10 @@ package archiver
 
 // Only the founder has an incarnation's first version, and it may stop before it has stored that. So each other member
 // pins the version that it was given, until it sees a base in the store. If the first that appears is a later leader's,
-// the member stores its own before it. Meanwhile it puts off checkpoints, so that it can pin that version again after
-// a restart. See journal/stand-ins.md.
+// the member stores its own before it. See journal/stand-ins.md.
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -40,77 +38,37 @@ type standIn struct {
 	letGo    func()
 }
 
-// standInPatience is how long a member waits for a base. An instance's waits less, since a node may have thousands
-// of new ones, which this keeps open.
-const standInPatience, instancePatience = 6 * time.Hour, time.Minute
-
-// standInNote is what a copy cannot tell of its first version.
-type standInNote struct {
-	Index      id.Index
-	Version    id.Version
-	At         time.Time
-	IsUnserved bool
-}
-
 // Copied reports a copy that the member has just been given, and to which it has applied nothing.
-// Unless the note is nil, the member should keep it beside the copy, for [Archiver.Reopened].
-func (a *Archiver) Copied(v *volume.Volume) (note []byte) {
-	if a.ready() && catalog.DrawnBy(a.cfg.Service.Incarnation, a.cfg.Now().Add(-time.Hour)) {
-		return nil
-	}
-	n := standInNote{At: a.cfg.Now(), IsUnserved: !a.ready()}
-	if id.IsInstance(a.cfg.Service.Name) {
-		a.pinStandIn(v, &n, instancePatience)
-	} else if a.pinStandIn(v, &n, standInPatience) {
-		note, _ = json.Marshal(n) // It has only numbers and a time.
-	}
-	return note
-}
-
-// Reopened reports a copy that the member has just opened, and to which it has applied nothing.
-func (a *Archiver) Reopened(v *volume.Volume, note []byte) {
-	var n standInNote
-	if version, _, _ := v.Committed(); json.Unmarshal(note, &n) != nil || n.Version != version {
-		return
-	}
-	if patience := standInPatience - max(a.cfg.Now().Sub(n.At), 0); patience > 0 {
-		a.pinStandIn(v, &n, patience)
-	}
-}
-
-// pinStandIn pins the copy's version, unless the note names another entry. It completes the note.
-func (a *Archiver) pinStandIn(v *volume.Volume, n *standInNote, patience time.Duration) (pinned bool) {
+func (a *Archiver) Copied(v *volume.Volume) {
 	a.mu.Lock()
 	current, isWanted := a.current, a.enabled() && a.standIn == nil
 	a.mu.Unlock()
-	if !isWanted {
-		return false
+	isOld := a.ready() && catalog.DrawnBy(a.cfg.Service.Incarnation, a.cfg.Now().Add(-time.Hour))
+	if !isWanted || isOld {
+		return
 	}
 	leap, err := v.Leap(true)
 	if err != nil {
-		return false // The member finds that out for itself.
+		return // The member finds that out for itself.
 	}
 	v.Untrack()
-	base, err := describe(v, leap, n.At)
-	if err != nil || n.Index != 0 && n.Index != base.Index {
+	base, err := describe(v, leap, a.cfg.Now())
+	if err != nil {
 		leap.Close()
-		return false
+		return
 	}
-	n.Index, n.Version = base.Index, base.Version
+	patience := 6 * time.Hour
+	if id.IsInstance(a.cfg.Service.Name) { // A node may have thousands of new ones, which this keeps open.
+		patience = time.Minute
+	}
 	s := &standIn{
-		base: base, volume: v, leap: leap, release: current, isUnserved: n.IsUnserved, until: a.cfg.Clock() + patience,
+		base: base, volume: v, leap: leap, release: current, isUnserved: !a.ready(), until: a.cfg.Clock() + patience,
 	}
 	s.ctx, s.giveUp = context.WithCancel(a.ctx)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.standIn = s
-	a.needsCheckpoint.Store(!id.IsInstance(a.cfg.Service.Name))
-	return true
 }
-
-// NeedsCheckpoint reports whether the copy's last checkpoint may be of a version that the archive lacks.
-// That holds after [Archiver.Stop] too.
-func (a *Archiver) NeedsCheckpoint() bool { return a.needsCheckpoint.Load() }
 
 // tendStandIn begins a look at the store, if one is due. It needs mu.
 func (a *Archiver) tendStandIn() {
@@ -136,7 +94,6 @@ func (a *Archiver) tendStandIn() {
 		s.isBusy = false
 		if isDone {
 			a.standIn = nil
-			a.needsCheckpoint.CompareAndSwap(true, a.ctx.Err() != nil)
 		} else if s.timeline.Name != "" {
 			s.lookAt = a.cfg.Clock() + s.backoff.Next(time.Second, 10*time.Second)
 		}

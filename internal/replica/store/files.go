@@ -72,17 +72,6 @@ func (f *Files) Trust() error {
 	return f.Disk.SyncDir(f.Dir)
 }
 
-func (f *Files) standIn() string { return filepath.Join(f.Dir, "stand-in") }
-
-// KeepStandIn stores the archiver's note on the copy's first version, durably.
-func (f *Files) KeepStandIn(note []byte) error { return disk.WriteWhole(f.Disk, f.standIn(), note) }
-
-// StandIn returns that note, or nil.
-func (f *Files) StandIn() []byte {
-	note, _ := disk.ReadWhole(f.Disk, f.standIn()) // Without it, the archive may have a gap.
-	return note
-}
-
 func (f *Files) deploying() string { return filepath.Join(f.Dir, "deploying") }
 
 // MarkNeverServed is for the founder of a first deploy.

@@ -16,9 +16,6 @@ const (
 	checkpointLogBytes = 8 << 20
 	checkpointInterval = 5 * time.Second
 
-	// maxPutOffLogBytes is the bound while [Config.NeedsCheckpoint].
-	maxPutOffLogBytes = 64 << 20
-
 	checkpointPoll = 100 * time.Millisecond
 	// The volume remembers which blocks have changed in the last one or two recentPeriods, to warm a new primary's cache.
 	recentPeriod = 2 * time.Minute
@@ -75,12 +72,6 @@ func (s *Store) checkpointDue() bool {
 	return s.Stats().CheckpointDue || s.unsavedLogBytes.Load() >= checkpointLogBytes
 }
 
-// putsOffCheckpoint gives way to a long log, and to a volume that needs its memory or disk back.
-func (s *Store) putsOffCheckpoint() bool {
-	isWanted := s.cfg.NeedsCheckpoint != nil && s.cfg.NeedsCheckpoint()
-	return isWanted && !s.Stats().CheckpointDue && s.unsavedLogBytes.Load() < maxPutOffLogBytes
-}
-
 // awaitCheckpoint returns when one is due, or false if the store closes first. It looks again only after a
 // commit, so one write alone does not have it wake fifty times.
 func (s *Store) awaitCheckpoint() bool {
@@ -119,11 +110,6 @@ func (s *Store) keepCheckpointing() error {
 		}
 		if !s.awaitCheckpoint() {
 			return nil
-		}
-		for s.putsOffCheckpoint() {
-			if !notify.Sleep(s.ctx, checkpointPoll) {
-				return nil
-			}
 		}
 		if time.Since(aged) >= recentPeriod {
 			aged = time.Now()

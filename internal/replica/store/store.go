@@ -56,8 +56,6 @@ type Config struct {
 	PublishedRelease id.Release
 	// AwaitAwake reports whether the member was awake before ctx ended.
 	AwaitAwake func(ctx context.Context) bool
-	// NeedsCheckpoint, if it is set, says that the last one is of more use than a new one.
-	NeedsCheckpoint func() bool
 	// Checkpointed is told the log's mark for each checkpoint.
 	Checkpointed func(mark []byte)
 	// OnReleases is told each new release history, with the Store locked.
@@ -171,7 +169,7 @@ func (s *Store) Close(checkpoint bool) (err error) {
 	s.cancel(ErrClosed)
 	s.mu.Unlock()
 	s.goroutines.Wait()
-	if checkpoint && !s.putsOffCheckpoint() {
+	if checkpoint {
 		_, err = s.follower.Checkpoint()
 	}
 	s.Standby.Close()
