@@ -22,7 +22,7 @@ type Amend func(ctx context.Context, edit func(head *volume.View) error) (id.Ver
 func (s *Server) RecordLogout(
 	ctx context.Context, req *exchange.Request, answer *exchange.Answer, amend Amend,
 ) (*exchange.Answer, error) {
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(req.Header)), exchange.MayNameCaller) {
+	if !mayLogOut(answer) || !slices.ContainsFunc(slices.Collect(maps.Keys(req.Header)), exchange.MayNameCaller) {
 		return answer, nil
 	}
 	version, err := amend(ctx, func(head *volume.View) error {

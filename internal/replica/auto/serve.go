@@ -123,9 +123,6 @@ func (j *job) serveFar(ctx context.Context, local *attempt, f *flight) (*exchang
 	answer, err := f.await(ctx)
 	var held *exchange.Answer
 	if err == nil {
-		j.mu.Lock()
-		j.of.learner.MayHaveLoggedOut(f.asked, j.read) // Any read that no agreement covers may be a logout.
-		j.mu.Unlock()
 		held = hold(answer)
 	}
 	j.mu.Lock()

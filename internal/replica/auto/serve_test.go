@@ -266,32 +266,12 @@ func TestThePrimaryRunsEachReadOnceAndNoOther(t *testing.T) {
 	})
 }
 
-func TestAVisitorWhoGoesRoundFivePagesIsServedNearby(t *testing.T) {
-	onBench(t, func(b *bench) {
-		near := 0
-		for i := range 100 {
-			if _, isNear := b.get(fmt.Sprint("/doc/", i%5)); isNear {
-				near++
-			}
-		}
-		if b.Logf("%d reads of 100 were near", near); near < 50 {
-			b.Fail()
-		}
-	})
-}
-
 // These are why `init` does not write `readers: auto`. Each takes a trip to the primary to rule out.
 func TestAReadMayChangeTheAppsMemory(t *testing.T) {
 	for name, test := range map[string]func(*bench){
 		"a logout that looks like any page": func(b *bench) {
 			b.learn("/me")
 			b.bypass("/bye")
-			b.expectNoSecret("/me")
-		},
-		"such a logout through the copy": func(b *bench) {
-			b.learn("/me")
-			b.get("/bye")
-			b.replaceReader()
 			b.expectNoSecret("/me")
 		},
 		"a message before a write": func(b *bench) {

@@ -192,12 +192,12 @@ func (l *Learner[Answer]) Expects(m Moment, r Read) bool {
 }
 
 // Collect returns the reply that a caller is owed for a resource, once, or nil.
-// It may have a message that the primary no longer has, so no write voids it.
+// No reader has vouched for it, so it must be sure to show all that the token covers.
 func (l *Learner[Answer]) Collect(m Moment, r Read) *Answer {
 	key := pair{r.Caller, r.Resource}
 	d := l.debts.get(key)
 	l.debts.remove(key)
-	if d == nil || m.Now-d.at >= debtLife {
+	if d == nil || d.covers < r.Seen || m.Now-d.at >= debtLife || !l.holds(d.evidence, m, r) {
 		return nil
 	}
 	return d.answer
