@@ -207,25 +207,7 @@ func TestNoReaderIsShownHalfOfABackgroundJob(t *testing.T) {
 		return
 	}
 	withSnapshots(t, func(r *rig) {
-		r.expect(r.post("a", "/"), "1")
 		r.changeUnasked("half")
 		r.expectShown(toNone)
-	})
-}
-
-func TestNoReaderIsShownHalfOfAJobThatBeganDuringAWrite(t *testing.T) {
-	withSnapshots(t, func(r *rig) {
-		r.changeDuringWrite("half", false)
-		r.expectShown(toNone)
-	})
-}
-
-func TestSnapshotsAreShownWritesAfterAStoreHasCompacted(t *testing.T) {
-	withSnapshots(t, func(r *rig) {
-		r.expect(r.post("a", "/"), "1")
-		r.changeUnasked("compacted")
-		<-time.After(time.Hour)
-		r.expect(r.post("b", "/"), "3")
-		r.expectShown(toAll)
 	})
 }

@@ -92,7 +92,6 @@ func (j *Judge) BeginCut(now time.Duration, last *Run, serving, noWrites bool) *
 func (j *Judge) isShowable(c *Cut) bool {
 	isForSnapshots := !j.cfg.Live || c.run != nil && c.run.asleep
 	mayHoldHalf := c.hasMessage && j.heedsMessages(c.run)
-	mayHoldHalf = mayHoldHalf || j.worksUnasked && j.cfg.HasReaders && !j.cfg.Live
 	return c.noWork && !mayHoldHalf && (c.sound || isForSnapshots)
 }
 
@@ -104,12 +103,6 @@ func (j *Judge) Sealed(now time.Duration, c *Cut, seen Sighting) (next Actions) 
 	c.sound = c.sound && j.cfg.Live && seen.Serving && !seen.Ending
 	changed, locked := seen.Changes != j.changesAtCut, j.locked || seen.LockHeld || seen.LockTaken
 	unasked := c.sound && (j.unasked || j.idle == c.run && changed)
-
-	j.worksUnasked = j.worksUnasked || changed && seen.Serving && j.resting != nil && j.resting == c.run
-	j.resting = nil
-	if c.noWork && seen.Serving {
-		j.resting = c.run
-	}
 
 	jobLetGo := seen.Reported && j.jobLetGo(c, unasked) && j.cfg.HasHealth
 	if seen.Serving && (seen.OwnerDied || jobLetGo) { // It may have died behind a supervisor, with no write to show that.
@@ -190,7 +183,7 @@ func (j *Judge) EndCut(now time.Duration, c *Cut) Actions {
 		j.reported = c.Verdict
 	}
 	j.hidesWrite = j.hidesWrite && j.IsHiding()
-	hidesOwnWork := j.midWork || j.worksUnasked || j.HidesForMessages(c.run)
+	hidesOwnWork := j.midWork || j.HidesForMessages(c.run)
 	wait := remindInterval
 	if !hidesOwnWork && !j.hidesWrite { // Readers lack only a write of which the primary would show half.
 		wait = j.cfg.LongestWrite

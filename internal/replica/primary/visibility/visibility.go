@@ -134,10 +134,6 @@ type Judge struct {
 	// background is set for good once the release has been seen to work unasked without a lock.
 	background bool
 
-	// resting is idle for snapshot readers, and worksUnasked their background.
-	resting      *Run
-	worksUnasked bool
-
 	asked asked
 	// remindAt is when readers are next to be told that cuts are hidden from them, or zero.
 	remindAt time.Duration
@@ -156,8 +152,7 @@ func New(cfg Config) *Judge {
 // BeginWrite must come before a write reaches the app. It takes the mount's count of changes.
 func (j *Judge) BeginWrite(changes uint64) {
 	j.unasked = j.unasked || j.idle != nil && changes != j.changesAtCut
-	j.worksUnasked = j.worksUnasked || j.resting != nil && changes != j.changesAtCut
-	j.idle, j.resting = nil, nil
+	j.idle = nil
 	j.begun++
 }
 
@@ -211,7 +206,7 @@ func (j *Judge) heedsMessages(last *Run) bool { return !j.cfg.Live || j.HoldReas
 // WantsCutAfterStart reports whether a run that has just become healthy needs a cut, though it may have changed
 // nothing. Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 func (j *Judge) WantsCutAfterStart(started *Run) bool {
-	return !j.cfg.Last.Quiet || j.cfg.HasReaders || started.unanswered != j.reported.Unanswered
+	return !j.cfg.Last.Quiet || j.cfg.Live || started.unanswered != j.reported.Unanswered
 }
 
 // HoldReason returns why snapshots must stand in for live readers, if they must.
