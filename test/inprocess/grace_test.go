@@ -113,7 +113,7 @@ func TestASaveOutlivesAStartThatIsCutShort(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				c := newStarting(t, start, true)
+				c := newStarting(t, start, false)
 				stop(c)
 				testkit.Polling{Every: time.Second, For: 3 * start}.Await(t, "a start to end", func() bool {
 					code, _ := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"after"}`)

@@ -34,15 +34,7 @@ func (p *Primary) HoldOutbound(app stream.Conn) stream.Conn {
 // AwaitOutbound implements [outbound.Gate].
 func (p *Primary) AwaitOutbound(ctx context.Context) error { return p.holdOutbound().Wait(ctx) }
 
-// unheld lets a start's call leave with none of that start's writes.
-type unheld struct{}
-
-func (unheld) Wait(context.Context) error { return nil }
-
 func (p *Primary) holdOutbound() stream.Hold {
-	if p.commits.is(p.commits.pipeline.CanDropStart) {
-		return unheld{}
-	}
 	if !p.proven.Load() {
 		p.trial.calledOutside.Store(true)
 	}

@@ -227,15 +227,3 @@ func TestAnAppWhoseHealthKeepsFailingIsShownAndRestarted(t *testing.T) {
 		}
 	})
 }
-
-// The app has taken a job off its spool as it starts, and now charges for it.
-func TestAFailoverDoesNotBringBackWhatAStartsCallRestedOn(t *testing.T) {
-	withRig(t, func(r *rig) {
-		r.consumeSave()
-		outside := r.callThrough(r.primary.HoldOutbound)
-		outside.say("charge")
-		outside.expect("charge")
-		r.failOver()
-		r.expectCommittedNote("consumed")
-	})
-}
