@@ -58,3 +58,17 @@ Up to then both have made the same system calls, on the same files. A reader mus
 Only the primary can tell them apart, by running the read. To wait for still files, or to give up readers once the app has been seen to work unasked, would miss just this case. The latter would also take readers from every store that compacts in the background.
 So this is part of what a tenant vouches for with `readers`, and [the guarantees](../docs/guarantees.md#the-app-is-a-black-box) state it.
 Nobody vouches for `readers: auto`, however, and a bare server would hide that half. So it is a known issue too: `TestNoReaderIsShownHalfOfABackgroundJob`.
+
+### An attempt all the same
+
+55b0347e, "visibility: hide all cuts from snapshots once the app has worked unasked", gives snapshots the rule that live readers have. It was taken back in the next commit.
+These ran against a real primary in virtual time, with `go test ./internal/replica/primary -run 'Shown|Snapshot|Quiet|Readers|Hide'`.
+
+| Case | With the rule |
+|---|---|
+| A job changes a file after a write's cut, with no write running | Hidden, so the open test passed, once it began with a write. |
+| A job does its first half during a write | Shown to all readers, as before. This is the case of the proof. |
+| A store compacts once, and a write comes an hour later | Shown to no reader. Nothing says that the work has ended, so the service has no near reads until its next primary. |
+| Three older tests, in which an app changes a file for a port's message or a gRPC call | Failed, since their readers never came back. 45 others passed. |
+
+So it cures half of the fault, and takes readers from any app with a timer that writes. Snapshots are also what such an app gets in place of live readers.

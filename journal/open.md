@@ -13,7 +13,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### Starts
 
 - **A start that has been cut and hangs [is never killed](uncut-starts.md#a-start-that-runs-out-of-time),** where 0.4.0 tried again: `TestAStartThatHasCalledOutAndHangsIsTriedAgain`. To try: kill it if it has removed or rewritten nothing that the last run wrote as it stopped.
-- **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left).
+- **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left), as an attempt showed.
 - **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
 
 ### Former members
@@ -40,7 +40,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### The archive
 
 - By reading, a copy under another name can still refuse a key that its original passes on, [if the gateway that made it had seen no response since before the restore](bugs/a-restored-copy-refused-its-originals-keys.md).
-- [The pins of a first base](stand-ins.md) are in memory, so a restart of every copy leaves a gap. A small state could be written to a file beside the copy.
+- [The pins of a first base](stand-ins.md) are in memory, so a restart of every copy leaves a gap. To pin again after a restart cured three cases of eight, and was not kept.
 - [Only a leader stores a release](stand-ins.md#the-end), so a quarantined copy cannot archive the writes of one that the store lacks: `TestTheWritesOfAReleaseFromDuringAnOutageAreArchivedFromQuarantine`.
 - `archive check` prints the gaps that restarts left before `upgrade finish`, but not the seconds before each crash of that time. A restore to those is refused.
 - A primary whose node lacks `--archive` says so, but does not hand over to a member that has it.
@@ -52,7 +52,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Requests
 
-- **A reader can show half of background work:** `TestNoReaderIsShownHalfOfABackgroundJob`. [A bare server need not](stated-limits.md#what-stays-a-known-issue), and [no cut shows such work](hiding-work.md#what-remains).
+- **A reader can show half of background work:** `TestNoReaderIsShownHalfOfABackgroundJob`. [A bare server need not](stated-limits.md#what-stays-a-known-issue), and [no cut shows such work](hiding-work.md#what-remains). [One cure was built](hiding-work.md#an-attempt-all-the-same), and not kept.
+- **Under `readers: auto`, a `GET` that changes only memory can be noticed too late:** `TestAReadMayChangeTheAppsMemory`. [Two cures were built](bugs/automatic-readers-trusted-too-much.md#why-init-does-not-write-it), and neither was kept.
 - **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.

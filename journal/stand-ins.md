@@ -25,7 +25,18 @@ After a founder's crash, two followers may both upload a base. None of this was 
 
 **What is left.** The pins are in memory. If every member with a copy restarts before any base is stored, the time until the next is a gap, which `archive check` reports. The present state is not affected.
 `TestARestartOfEveryCopyDuringTheFirstBaseLeavesNoGap` shows it. A deploy that waited for the base would not pass that test, since its writes are acknowledged during the upload. One that waited only for a while would help only small states, whose window is short.
-To try: have a follower take no checkpoint while it has a pin, and pin again as it opens its copy, before it replays the log. It would also have to keep on disk whether the service had been ready.
+
+**An attempt.** In 26cf9a24, "archiver: pin a first version again after a restart", a follower puts off its checkpoints while it has a pin, for up to 64 MiB of log, and keeps a note of the pin beside its copy.
+It pins again as it opens the copy, before it replays the log. Its test on whole nodes, in virtual time, restarts all three twice before any base is stored. Without the change all eight cases leave a gap.
+
+| | A shutdown, a crash or a power cut of all at once | A shutdown of one at a time |
+|---|---|---|
+| The store is down | No gap in any of the three | A gap, which was not traced |
+| Only the base fails, as for a large state | A gap in all three | A gap |
+
+A restart of all voters begins a new timeline. By reading, the base is then missing from the old one, which has the log, and a stand-in knows only the present one. Also by reading, a stand-in that is stored in the new timeline
+with its old date could hide the end of an old one that a power cut has abandoned. So it cured three cases of eight, at the risk of a wrong restore, and was taken back in the next commit.
+To try next: note the timeline with the pin, and store the base there.
 
 ## The end
 

@@ -64,4 +64,9 @@ A start that has been cut for a call or for room loses its save to a crash, to a
 To leave such a start uncut is what 0.4.0 did for calls in a trial start, and it charged twice. It was stated as a limit for that reason.
 But one server has no failover or move that ends an app which was running well, so a review made it a known issue again (`TestAShutdownCutsNoStartShort`).
 
+**An attempt.** 7a6053ee, "primary: let a start's call to the outside leave without a cut", was taken back in the next commit.
+With an app that consumes its save and then calls out, the save outlived all five ends of `TestASaveOutlivesAStartThatIsCutShort`: a power cut, a move, a deploy, a shutdown, and a power cut in a deploy.
+But an app that took a job off its spool and charged for it found the job again after a failover (`TestAFailoverDoesNotBringBackWhatAStartsCallRestedOn`, in that commit). Six older tests of the primary failed too, four of them on trial starts, which it did not leave out.
+The two apps make the same calls on their files, so to hold back only deletions would fail in the same way. A longer wait at a shutdown was not built. It would leave the failover, and the unit's `TimeoutStopSec` is spent at the longest `stop_grace`.
+
 **Tests:** `TestASaveOutlivesAStartThatIsCutShort`, and those in `replica/primary/start_test.go`.

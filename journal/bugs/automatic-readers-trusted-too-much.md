@@ -40,6 +40,13 @@ Each has since been cured in its usual form.
 **The rest cannot be cured,** and `TestAReadMayChangeTheAppsMemory` shows it: a logout that looks like any page, and a message whose client writes before it asks again.
 A response that leaves without a trip to the primary must drop either the request or the primary's response to it, and for some `GET` each is wrong.
 
+**An attempt at both.** af7dd4f7, "auto: take every far read for a logout, and let no write void a debt", was taken back in the next commit. It made that test pass, with a third case for a logout that passes the copy.
+
+| Its rule | What it did besides, in `go test ./internal/replica/auto/...` |
+|---|---|
+| Any read of a caller's that the primary serves may be a logout. | Each such read ends the agreements that the last one made. A visitor who went round five pages had 0 of 100 reads near, against 95. |
+| A caller gets the response that it is owed even after a write. | That response is older than the caller's token. In 16 of the model's 150 seeds a caller got what the primary would not have said, against none. |
+
 A client that keeps no token and changes gateways can also miss its own logout. The level allows that, but nobody who only ran `init` has chosen it.
 So `init` writes `session` and no readers, and [pages gain by a near primary](../pages-from-afar.md). `auto` is one line for a tenant who knows that reads leave the app's memory alone.
 
