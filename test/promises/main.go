@@ -39,6 +39,9 @@ var (
 var size = scenario.FullSize
 
 func main() {
+	if scenario.IsApart() {
+		os.Exit(playApart())
+	}
 	flag.IntVar(&size.Rate, "rate", size.Rate, "the `requests` a second of the scenarios scale-*")
 	flag.IntVar(&size.StateMiB, "state-mib", size.StateMiB, "the `size` of their state")
 	flag.IntVar(&size.Sites, "sites", size.Sites, "the `number` of their sites")
@@ -57,7 +60,20 @@ func main() {
 	}
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 
+	if *jobs > 1 {
+		slices.SortStableFunc(chosen, longestFirst)
+	}
 	os.Exit(summarize(playAll(ctx, chosen, driftwell)))
+}
+
+// playApart is the process that [scenario.Run] starts for a scenario that needs a network of its own.
+func playApart() int {
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	if err := scenario.PlayApart(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return inconclusive
+	}
+	return allHeld
 }
 
 // playAll begins the scenarios in their order. Side by side, each one's report is printed whole when it ends.

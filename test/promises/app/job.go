@@ -24,3 +24,9 @@ func job() {
 		check(marks.Encode(chain.JobMark{Due: due, At: time.Now().UTC(), Ends: true}))
 	})
 }
+
+func migrate(name string) {
+	with("/data/"+chain.MigrationsFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, func(f *os.File) {
+		must(f.WriteString(name + "\n"))
+	})
+}

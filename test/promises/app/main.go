@@ -11,6 +11,7 @@
 //	app append FILE      adds its input to a file
 //	app toil HOW         a long job, which writes a file at its end
 //	app job              a scheduled job
+//	app migrate NAME     a job for a deploy, which notes each of its runs
 //	app call ATTEMPT ORDER   makes a write through the server, and prints the view
 //
 // RELEASE numbers the release, LOCKS=1 guards the files with flock, and BAD=1 makes a release
@@ -22,6 +23,7 @@
 // LINES=PORT also serves [store.serveLines] there.
 // SYNC lists some of [chain.SyncMeans], which take turns before a change is shown.
 // ATTRIBUTE=1 keeps the count in an extended attribute.
+// OUTSIDE=1 makes a telling write call [chain.Outside], in place of another service.
 // KEEP_OPEN=1 opens the log only once, as a database does. No other write passes through the write log.
 package main
 
@@ -78,6 +80,8 @@ func main() {
 		toil(os.Args[2])
 	case "job":
 		job()
+	case "migrate":
+		migrate(os.Args[2])
 	case "call":
 		if err := call(os.Args[2], os.Args[3]); err != nil {
 			log.Fatal(err)

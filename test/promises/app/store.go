@@ -132,7 +132,7 @@ func (s *store) hashAt(length int) string {
 
 // recover changes nothing unless the files are new or hold half of a write.
 func (s *store) recover() error {
-	check(os.MkdirAll(s.dir, 0o755))
+	check(errors.Join(os.MkdirAll(s.dir, 0o755), os.MkdirAll(filepath.Dir(s.path("log")), 0o755)))
 	if _, err := os.Stat(s.path("head")); errors.Is(err, fs.ErrNotExist) {
 		check(os.WriteFile(s.path("log"), nil, 0o644))
 		check(os.WriteFile(s.path("count"), make([]byte, countSize), 0o644))

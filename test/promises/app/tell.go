@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 // addAndTell makes its write even if a call fails. Before its own view, it passes on the hearer's, if it got that.
 func (s *store) addAndTell(w io.Writer, write, attempt string) {
 	tell := []func(write, attempt string) chain.View{tellByHTTP, tellByPort}[rand.N(2)]
+	if os.Getenv("OUTSIDE") != "" {
+		tell = waysOut[rand.N(len(waysOut))]
+	}
 	tell(write, chain.Begins)
 	view := s.add(write, attempt, func() {})
 	_ = json.NewEncoder(w).Encode(tell(write, chain.Place(view.Length, view.Hash)))

@@ -21,6 +21,16 @@ const (
 	Begins     = "begins"
 )
 
+// Outside is the address of a server of the check's own, which takes the [Hearer]'s calls as lines at [HearerPort],
+// and as names in DNS queries. It is set aside for documents, and exists only in a scenario's private network.
+const Outside = "203.0.113.2"
+
+// MigrationsFile is in the state, and has a line for each run of a deploy's job.
+const MigrationsFile = "migrations"
+
+// Guest is what the app calls a caller whose login it does not have in memory.
+const Guest = "guest"
+
 // Place names a history in one word.
 func Place(length int, hash string) string { return fmt.Sprint(length, "/", hash) }
 

@@ -58,6 +58,8 @@ type Request struct {
 	Keyless      bool
 	// Key is sent in place of the write's name, if a gateway has made one for it.
 	Key string
+	// Envelope, if set, is the body, with %s in place of the order.
+	Envelope string
 
 	host   string
 	caller string
@@ -117,6 +119,9 @@ func (c *Client) prepare(kind record.Kind, r *Request, caller string) (*record.A
 	a := c.Begin(kind)
 	a.Write, a.Shape = r.Write, r.Shape
 	body, _ := json.Marshal(r.Order)
+	if r.Envelope != "" {
+		body = fmt.Appendf(nil, r.Envelope, body)
+	}
 	req := c.Request(a, r.Method, r.Path, body)
 	req.Host = r.host
 	maps.Copy(req.Header, c.crowd.WriteHeader)
@@ -163,6 +168,15 @@ func (c *Client) ReadPath(level, path string) *record.Attempt {
 	a := c.Begin(record.Read)
 	a.Level = level
 	return c.Do(a, c.Request(a, "GET", path, nil))
+}
+
+// ReadAlike is Read for `readers: auto`, which takes a request that names its attempt for a new caller's.
+func (c *Client) ReadAlike(level string) *record.Attempt {
+	a := c.Begin(record.Read)
+	a.Level = level
+	req := c.Request(a, "GET", "/read/"+level, nil)
+	req.Header.Del(chain.HeaderAttempt)
+	return c.Do(a, req)
 }
 
 // Ask makes a request that neither shows the log nor adds to it.

@@ -3,6 +3,7 @@ package rules
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -132,24 +133,36 @@ func Judge(r *record.Record) (verdicts []Verdict) {
 // Doubt plants a breach of each rule in a copy of the record. It returns how many it could plant,
 // and the rules that then found no more than they had before.
 func Doubt(r *record.Record) (planted int, blind []string) {
-	saved, err := json.Marshal(r)
-	if err != nil {
-		panic(err)
-	}
 	for _, rule := range All {
-		var spoilt record.Record
-		if err := json.Unmarshal(saved, &spoilt); err != nil {
-			panic(err)
-		}
-		if rule.judge(newHistory(r)).Breaches > 0 || !r.HasLog || !rule.Plant(newHistory(&spoilt)) {
+		spoilt := clone(r)
+		if rule.judge(newHistory(r)).Breaches > 0 || !r.HasLog || !rule.Plant(newHistory(spoilt)) {
 			continue
 		}
 		planted++
-		if rule.judge(newHistory(&spoilt)).Breaches == 0 {
+		if rule.judge(newHistory(spoilt)).Breaches == 0 {
 			blind = append(blind, rule.Name)
 		}
 	}
 	return planted, blind
+}
+
+// clone shares nothing with the record. Only the attempts are too many to copy by way of JSON.
+func clone(r *record.Record) *record.Record {
+	rest, copied := *r, new(record.Record)
+	rest.Attempts = nil
+	saved, err := json.Marshal(rest)
+	if err = errors.Join(err, json.Unmarshal(saved, copied)); err != nil {
+		panic(err)
+	}
+	for _, original := range r.Attempts {
+		a := *original
+		if a.View != nil {
+			view := *a.View
+			a.View = &view
+		}
+		copied.Attempts = append(copied.Attempts, &a)
+	}
+	return copied
 }
 
 // spoil changes the last attempt of some sort, and reports whether there is one.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/test/promises/chain"
 	"github.com/driftwell/driftwell/test/promises/cluster"
 	"github.com/driftwell/driftwell/test/promises/load"
 	"github.com/driftwell/driftwell/test/promises/record"
@@ -33,6 +34,8 @@ type Scenario struct {
 	Play func(*Stage)
 	// Old starts the cluster on the last release. See [Stage.Install].
 	Old bool
+	// CallsOut plays it in a network of its own, whose only outside is a server at [chain.Outside].
+	CallsOut bool
 	// MustBreak lists promises that the scenario breaks on purpose, to show that the check sees it.
 	MustBreak []int
 }
@@ -44,7 +47,8 @@ func All() []Scenario {
 		upgradeScenarios(), mixedScenarios(), edgeScenarios(), appScenarios(), intruderScenarios(), operatorScenarios(),
 		fleetScenarios(), adviceScenarios(), unqueuedScenarios(), crashScenarios(), catalogScenarios(), purgeScenarios(),
 		stopScenarios(), gatewayScenarios(), undoScenarios(), successorScenarios(), instanceScenarios(), portScenarios(),
-		noiseScenarios(), callScenarios(), grpcScenarios(), scheduleScenarios())
+		noiseScenarios(), callScenarios(), grpcScenarios(), scheduleScenarios(), layerScenarios(), outsideScenarios(),
+		readingScenarios(), restingScenarios(), crowdingScenarios(), requestRecordScenarios())
 }
 
 // Setting is what a run needs.
@@ -52,7 +56,7 @@ type Setting struct {
 	Driftwell, Old, App string // programs
 	Dir                 string
 	Seed                uint64
-	Logf                func(format string, args ...any)
+	Logf                func(format string, args ...any) `json:"-"`
 }
 
 // Stage is a scenario's cluster, service and clients. Its methods end the scenario if they fail.
@@ -70,6 +74,7 @@ type Stage struct {
 	down     map[string]bool // nodes that the scenario has taken down
 	faults   []*fault
 	unmet    error // see [Stage.Meets]
+	outside  *outside
 	// operation draws what a storm does beside a blow.
 	operation func(victims []string) func() error
 }
@@ -108,6 +113,9 @@ func try(f func()) (err error) {
 
 // Run plays a scenario, and returns its record, even with an error.
 func Run(ctx context.Context, scenario Scenario, setting Setting) (result *record.Record, err error) {
+	if scenario.CallsOut && !IsApart() {
+		return runApart(ctx, scenario, setting)
+	}
 	s := &Stage{Service: scenario.Service, Rand: rand.New(rand.NewPCG(setting.Seed, 0)),
 		ctx: ctx, setting: setting, recorder: record.NewRecorder(), down: map[string]bool{}}
 	s.operation = s.drawOperation
@@ -122,8 +130,16 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 			return result, err
 		}
 	}
+	var flags []string
+	if scenario.CallsOut {
+		if s.outside, err = serveOutside(); err != nil {
+			return result, err
+		}
+		defer s.recordOutside()
+		flags = []string{"--node-flag", "--outbound-dns=" + chain.Outside}
+	}
 	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes, max(1, scenario.NodesAtSite),
-		scenario.Topology, scenario.NodeEnv)
+		scenario.Topology, scenario.NodeEnv, flags)
 	defer func() { err = errors.Join(err, s.Down()) }()
 	if err != nil {
 		return result, err

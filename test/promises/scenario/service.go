@@ -36,6 +36,8 @@ type Service struct {
 	Levels []string
 	// Routes gives the levels of further reads.
 	Routes map[string]string
+	// MoreReads are added to the spec's as they are.
+	MoreReads []any
 	// Locks makes the app guard its files with flock, as a store that processes share would.
 	// Without, it has only a mutex.
 	Locks bool
@@ -46,6 +48,8 @@ type Service struct {
 	BallastMiB int
 	// EmptyFiles are imported, by these paths.
 	EmptyFiles []string
+	// InLayer is set if some of the store's files may be outside the spec's `state`.
+	InLayer bool
 	// KeepAlive says that connections to the app may be used again.
 	KeepAlive bool
 	// MayLoseReaders is set if the app does something after which Driftwell may rightly send all reads to the primary.
@@ -77,6 +81,7 @@ func (s Service) spec(release int, bad bool) map[string]any {
 	for _, match := range slices.Sorted(maps.Keys(s.Routes)) { // Another order would be a change of routes.
 		reads = append(reads, map[string]string{"match": match, "consistency": s.Routes[match]})
 	}
+	reads = append(reads, s.MoreReads...)
 	writes := []any{"GET /socket", "GET /order"}
 	for _, when := range []string{"always", "fallback"} {
 		writes = append(writes, map[string]string{"match": "POST /queue/" + when, "consistency": record.Eventual, "queue": when})
@@ -253,11 +258,12 @@ func (s *Stage) Backup() error {
 func (s *Stage) export(service string, a *record.Attempt) error {
 	dir := s.path("export-" + a.Client)
 	defer os.RemoveAll(dir)
+	defer os.RemoveAll(dir + layersSuffix)
 	if err := s.Operate("export", service, dir); err != nil {
 		return err
 	}
 	state := dir
-	if s.Service.More["sidecars"] != nil {
+	if sidecars, _ := s.Service.More["sidecars"].(map[string]map[string]any); sidecars["db"] != nil {
 		state = filepath.Join(dir, "sidecars", "db", "data")
 	}
 	a.View = &chain.View{}
@@ -266,6 +272,9 @@ func (s *Stage) export(service string, a *record.Attempt) error {
 		state = filepath.Join(state, "..", "journal")
 	}
 	log, _ := os.ReadFile(filepath.Join(state, "log"))
+	if s.Service.InLayer {
+		head, log = s.Service.exportedStore(dir)
+	}
 	_, err := fmt.Sscan(string(head), &a.View.Length, &a.View.Hash)
 	if extra := len(log) - a.View.Length*chain.EntrySize; err != nil || extra != 0 && extra != chain.EntrySize {
 		a.View.Damage = fmt.Sprintf("the export has a log of %d bytes, and the head %q", len(log), head)
