@@ -33,9 +33,18 @@ func crowdingScenarios() []Scenario {
 }
 
 func shedding(s *Stage) {
-	s.Bustle()
+	// A service that is nearly all of its node's load would stay. So it has a busy neighbour, which may not move.
+	const other = "other"
 	full := s.Primary()
-	s.Play(4, 60*ms, load.Writer(record.Session, chain.Order{}), s.atSitesOf(full)...)
+	s.Must(s.Operate("deploy", s.specFile(map[string]any{"name": other, "placement": "manual"}), "--primary", "a"))
+	s.Must(s.Operate("move", other, "--primary", full))
+	neighbours := load.NewCrowd(other, s.gateways(), s.recorder.Beside())
+	defer neighbours.Stop()
+	for _, crowd := range []*load.Crowd{s.Crowd, neighbours} {
+		crowd.Play(6, 60*ms, load.Writer(record.Session, chain.Order{}), s.atSitesOf(full)...)
+		crowd.Play(4, 100*ms, load.Awkward(record.Session))
+		crowd.Play(4, 60*ms, load.Reader(allLevels...))
+	}
 	s.Must(s.Dev("fill-disk", full, "--leave", "400MiB"))
 	defer func() { s.Must(s.Dev("free-disk", full)) }()
 	if !s.Await(sheds, 2*redundancyBound, func() error {

@@ -54,8 +54,8 @@ func (s Service) exportedStore(dir string) (head, log []byte) {
 				return data
 			}
 		}
-		beside, _ := filepath.Glob(dir + layersSuffix + "/app/*.tar")
-		within, _ := filepath.Glob(dir + "/" + layersSuffix + "/app/*.tar")
+		beside, _ := filepath.Glob(dir + layersSuffix + "/_app/*.tar")
+		within, _ := filepath.Glob(dir + "/" + layersSuffix + "/_app/*.tar")
 		if layers := append(beside, within...); len(layers) == 1 {
 			return fileOfLayer(layers[0], name)
 		}
