@@ -94,7 +94,7 @@ func (s requestLogs) owner(r *http.Request) (requestlog.Owner, error) {
 	if !ok || service.State == catalog.Deleted || !callerOf(r.Context()).is(service.Tenant) {
 		return requestlog.Owner{}, s.unknown(name)
 	}
-	return requestlog.Owner{Tenant: service.Tenant, Service: name}, nil
+	return requestlog.Owner{Tenant: service.Tenant, Service: name, DeployedAs: service.DeployedAs}, nil
 }
 
 // askGateways passes take each answer, and returns the nodes that gave none.

@@ -68,7 +68,7 @@ func (g *Gateway) observeUnrouted(parent Service, r *http.Request, p *problem, s
 		g.cfg.Observe(Observation{
 			Service: parent.ID.Name, Write: parent.Router.Route(r).Write,
 			Status: p.Status, Code: p.Code, Duration: time.Since(start),
-			Tenant: parent.Tenant, facts: facts{cfg: &g.cfg, r: r, spec: parent.Spec},
+			Tenant: parent.Tenant, DeployedAs: parent.DeployedAs, facts: facts{cfg: &g.cfg, r: r, spec: parent.Spec},
 		})
 	}
 }

@@ -48,6 +48,10 @@ func (d directory) describe(record *catalog.Service) gateway.Service {
 		ID: record.ID, Tenant: record.Tenant, Release: record.Release, Spec: &record.Spec, Router: record.Router, TokenKey: record.TokenKey,
 		SourceKeys: record.RestoredFrom.TokenKeys, KeylessSources: record.RestoredFrom.Keyless(), Predecessors: record.Predecessors(),
 		Members: record.Members, Primary: record.Primary, PartedAt: record.RestoredFrom.PartedAt,
+		DeployedAs: record.DeployedAs,
+	}
+	if id.IsInstance(record.ID.Name) {
+		svc.DeployedAs = record.Parent
 	}
 	if before := record.RestoredFrom.UnlistedBefore; before != 0 {
 		// A service that runs here may pass its keys on, and those must run, unless it could be the source itself.

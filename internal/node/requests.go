@@ -25,7 +25,8 @@ func (n *node) newRequestLog() *requestlog.Log {
 		RoomBytes: func() int64 { return diskspace.Room(diskspace.Stock, n.host.FreeBytes(), 0) },
 		IsGone: func(owner requestlog.Owner) bool {
 			if n.catalog.Exists(owner.Service) {
-				return n.catalog.Owner(owner.Service) != owner.Tenant
+				isEarlier := owner.DeployedAs < n.catalog.DeployedAs(owner.Service)
+				return isEarlier || n.catalog.Owner(owner.Service) != owner.Tenant
 			}
 			record, _ := n.catalog.Service(owner.Service)
 			return record.State == catalog.Deleted
@@ -36,7 +37,7 @@ func (n *node) newRequestLog() *requestlog.Log {
 // recordRequest is given the name of an instance as it is.
 func (n *node) recordRequest(o gateway.Observation) {
 	failed := o.Status >= http.StatusInternalServerError || o.Code != "" || o.IsCutShort
-	owner := requestlog.Owner{Tenant: o.Tenant, Service: id.ParentOf(o.Service)}
+	owner := requestlog.Owner{Tenant: o.Tenant, Service: id.ParentOf(o.Service), DeployedAs: o.DeployedAs}
 	n.requests.Note(owner, requestlog.Outcome{Write: o.Write, Failed: failed, Wait: o.Duration}, func() requestlog.Entry {
 		entry := describeRequest(o)
 		entry.Node, entry.Site = n.name, n.Site

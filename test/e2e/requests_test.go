@@ -81,3 +81,62 @@ func TestTheRecordSaysWhyARequestWasSlowAndOutlivesItsNode(t *testing.T) {
 		t.Errorf("the history is %+v", history)
 	}
 }
+
+func TestANodeThatMissesADeletionErasesItsRecordThoughTheNameIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(2*time.Millisecond, "a", "b", "c", "d"))
+	spec := rig.Quaystall().With(rig.Spec{"sites": []string{"a", "b", "c"}})
+	service := c.Deploy(spec, "--primary", "a")
+	dir := testkit.Must(c.Status(t.Context())).Node("d-1").Dir
+	files := func() []string { return testkit.Must(filepath.Glob(filepath.Join(dir, "requests", "*"))) }
+	failures := func() (found []requestlog.Entry) {
+		c.Must(c.TryJSON(&found, "requests", service.Name, "--failed", "--since", "1d"))
+		return slices.DeleteFunc(found, func(e requestlog.Entry) bool { return e.Error != "forged-token" })
+	}
+	fail := func() {
+		c.Eventually("a failure at d-1", func() error {
+			if a := service.Send("d-1", "GET /stalls/1", "", "Driftwell-Session", "forged"); a.Status != 400 {
+				return fmt.Errorf("it got %+v", a)
+			}
+			return nil
+		})
+	}
+	fail()
+	c.Must(c.Stop(t.Context(), "d-1"))
+	old := files()
+	if len(old) == 0 {
+		t.Fatal("the stop saved no record")
+	}
+
+	c.Run("delete", service.Name, "--yes")
+	service = c.Deploy(spec, "--primary", "a")
+	c.Must(c.Start(t.Context(), "d-1"))
+	c.Eventually("the old record to be erased", func() error {
+		if left := files(); slices.ContainsFunc(left, func(path string) bool { return slices.Contains(old, path) }) {
+			return fmt.Errorf("there are still %v", left)
+		}
+		return nil
+	})
+	fail()
+	c.Eventually("only the new service's failure on record", func() error {
+		if found := failures(); len(found) != 1 {
+			return fmt.Errorf("there are %+v", found)
+		}
+		return nil
+	})
+}
+
+func TestAnInstancesRequestsAreInItsServicesRecord(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t)
+	s := withInstances(c, nil)
+	c.Eventually("a request of the instance's on record", func() error {
+		opsNote(atKey(s, "k"), "paris-1", "a note")
+		var found []requestlog.Entry
+		c.Must(c.TryJSON(&found, "requests", s.Name))
+		if !slices.ContainsFunc(found, func(e requestlog.Entry) bool { return e.Service == s.Name+"/k" }) {
+			return fmt.Errorf("there are only %+v", found)
+		}
+		return nil
+	})
+}

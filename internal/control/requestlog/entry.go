@@ -91,10 +91,12 @@ func (p *Period) Add(other Period) {
 	p.LongestMillis = max(p.LongestMillis, other.LongestMillis)
 }
 
-// Owner names a service. Its tenant is part of that, so a name that changes hands takes no record along.
+// Owner names a service. A later one of its name is another, and inherits no record.
 type Owner struct {
 	Tenant  id.Tenant `json:"tenant,omitempty"`
 	Service string    `json:"service"`
+	// DeployedAs is the incarnation with which the service began. Recoveries and restores in place keep it.
+	DeployedAs id.Incarnation `json:"deployed_as,omitempty"`
 }
 
 // Position orders one gateway's record. It is the time of recording, in microseconds since 1970, made to rise strictly.

@@ -25,8 +25,8 @@ const (
 	leastBoundBytes = 2 << 20
 	// blockBytes is what the smallest file takes of the disk.
 	blockBytes = 4 << 10
-	// nameFormat has a service, its tenant, the contents and the position of the first line.
-	nameFormat = "%s@%s@%d@%d.jsonl"
+	// nameFormat has the three parts of an [Owner], the contents and the position of the first line.
+	nameFormat = "%s@%s@%d@%d@%d.jsonl"
 )
 
 // contents is what a file holds. Periods have files of their own, so that a flood of entries does not displace them.
@@ -75,7 +75,8 @@ func newFiles(dir string, maxBytes int64) *files {
 }
 
 func (f *files) path(at shelf, first Position) string {
-	return filepath.Join(f.dir, fmt.Sprintf(nameFormat, at.owner.Service, at.owner.Tenant, at.of, first))
+	name := fmt.Sprintf(nameFormat, at.owner.Service, at.owner.Tenant, at.owner.DeployedAs, at.of, first)
+	return filepath.Join(f.dir, name)
 }
 
 // list finds the files of earlier runs. Its names sort by position, which has 16 digits.
@@ -86,10 +87,10 @@ func (f *files) list() {
 		var first Position
 		service, rest, _ := strings.Cut(item.Name(), "@")
 		tenant, rest, _ := strings.Cut(rest, "@")
-		_, err := fmt.Sscanf(rest, "%d@%d.jsonl", &at.of, &first)
+		_, err := fmt.Sscanf(rest, "%d@%d@%d.jsonl", &at.owner.DeployedAs, &at.of, &first)
 		info, statErr := item.Info()
 		if err == nil && statErr == nil {
-			at.owner = Owner{id.Tenant(tenant), service}
+			at.owner.Tenant, at.owner.Service = id.Tenant(tenant), service
 			// A file's time comes from a coarser clock than positions do.
 			f.put(at, file{first: first, last: PositionAt(info.ModTime().Add(time.Second)), bytes: info.Size()})
 		}

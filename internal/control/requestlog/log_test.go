@@ -17,7 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-var shop, noise = Owner{"alice", "shop"}, Owner{"mallory", "noise"}
+var shop, noise = Owner{"alice", "shop", 7}, Owner{"mallory", "noise", 0}
 
 func newLog(dir string, maxBytes int64) *Log {
 	return New(Config{
@@ -100,7 +100,7 @@ func TestATenantsFloodErasesNoOthersRecordNorItsOwnCounts(t *testing.T) {
 	}
 	for i := range 10 {
 		for range troubleBurst / 4 {
-			l.noteNamed(Owner{noise.Tenant, fmt.Sprint("noise-", i)}, Outcome{Failed: true}, "")
+			l.noteNamed(Owner{noise.Tenant, fmt.Sprint("noise-", i), 0}, Outcome{Failed: true}, "")
 		}
 		l.endPeriods()
 		testkit.Check(t, l.save())
@@ -112,10 +112,10 @@ func TestATenantsFloodErasesNoOthersRecordNorItsOwnCounts(t *testing.T) {
 	if found, _ := l.all(t, shop, Search{}); len(found) != 200 {
 		t.Errorf("the neighbour has %d entries left", len(found))
 	}
-	if counts := testkit.Must(l.Periods(t.Context(), Owner{noise.Tenant, "noise-0"}, time.Time{})); len(counts) == 0 {
+	if counts := testkit.Must(l.Periods(t.Context(), Owner{noise.Tenant, "noise-0", 0}, time.Time{})); len(counts) == 0 {
 		t.Error("the flood has displaced its counts")
 	}
-	if found, _ := l.all(t, Owner{noise.Tenant, shop.Service}, Search{}); len(found) != 0 {
+	if found, _ := l.all(t, Owner{noise.Tenant, shop.Service, shop.DeployedAs}, Search{}); len(found) != 0 {
 		t.Errorf("another tenant with that name sees %d entries", len(found))
 	}
 }
