@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -82,9 +83,11 @@ func (c *Container) unproven(proof func(longest time.Duration) time.Duration) er
 }
 
 // retries is for all but a sidecar that is the first to start, which has nothing to wait for.
+// Nor has anything if all sidecars are jobs that end before the next container starts.
 func (c *Container) retries() bool {
 	app := cmp.Or(c.app, c)
-	if !app.config.RetryUntilReady || len(app.sidecars) == 0 {
+	runsOn := func(sidecar *Container) bool { return !sidecar.role.AwaitExit }
+	if !app.config.RetryUntilReady || !slices.ContainsFunc(app.sidecars, runsOn) {
 		return false
 	}
 	return c != app.sidecars[0] || c.role.AfterApp

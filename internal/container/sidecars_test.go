@@ -102,6 +102,17 @@ func TestAnAppIsStartedAgainUntilItIsReady(t *testing.T) {
 	}
 }
 
+func TestAnAppThatExitsAfterNothingButJobsIsNotStartedAgain(t *testing.T) {
+	config, job := probe("exit", "3"), sidecar("migrate", 0, "exit", "0")
+	job.Job, job.AwaitExit = true, true
+	config.Sidecars, config.RetryUntilReady = []Sidecar{job}, true
+	c := start(t, config)
+	eventually(t, "the app has exited", func() bool { return c.Retried() != nil || c.Err() != nil })
+	if c.Retried() != nil {
+		t.Errorf("it was started again after %v", c.Retried())
+	}
+}
+
 func TestAnAppThatKeepsExitingCanBeKilled(t *testing.T) {
 	config := probe("burn", "100", "exit", "3")
 	config.Sidecars, config.RetryUntilReady = []Sidecar{sidecar("db", 0, "wait", "")}, true
