@@ -17,6 +17,9 @@ var secondsTable string
 
 // seconds says about how long a scenario takes. One that has not been timed may be the longest.
 func seconds(s scenario.Scenario) (took int) {
+	if s.NeedsSpareCPU {
+		return 0
+	}
 	for line := range strings.Lines(secondsTable) {
 		if _, err := fmt.Sscanf(line, s.Name+" %d", &took); err == nil {
 			return took

@@ -27,7 +27,7 @@ func crowdingScenarios() []Scenario {
 			About: "the primary's disk is nearly full, and the power fails as it sheds the service"},
 		{Name: "node-moves", Nodes: 6, NodesAtSite: 2, Service: live, Play: nodeMoves,
 			About: "the primary is moved between the nodes of one site, while either of them is struck"},
-		{Name: "strained", Nodes: 6, NodesAtSite: 2, Service: live, Play: strained,
+		{Name: "strained", Nodes: 6, NodesAtSite: 2, Service: live, Play: strained, NeedsSpareCPU: true,
 			About: "a stalled gateway leaves its clients to a neighbour, which then stalls too, or loses power"},
 	}
 }

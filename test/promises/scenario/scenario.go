@@ -36,6 +36,8 @@ type Scenario struct {
 	Old bool
 	// CallsOut plays it in a network of its own, whose only outside is a server at [chain.Outside].
 	CallsOut bool
+	// NeedsSpareCPU plays it last, when the others are ending.
+	NeedsSpareCPU bool
 	// MustBreak lists promises that the scenario breaks on purpose, to show that the check sees it.
 	MustBreak []int
 }
