@@ -25,7 +25,8 @@ var (
 func loadScenarios() []Scenario {
 	auto := Service{F: 1, Level: record.Session, Readers: "live", Locks: true, BallastMiB: 16, More: map[string]any{"placement": "auto", "copies": 3}}
 	return []Scenario{
-		{Name: "overload", About: "four times the writes that the app can take, whatever it answers", Nodes: 3, Service: Service{F: 1, Level: record.Linearizable}, Play: overload},
+		{Name: "overload", About: "four times the writes that the app can take, whatever it answers", Nodes: 3,
+			Service: Service{F: 1, Level: record.Linearizable}, Play: overload, NeedsSpareCPU: true},
 		{Name: "swing", About: "all demand crosses an ocean every five seconds, and an operator asks for too many copies", Nodes: 6, Service: auto, Play: swing},
 		{Name: "swing-slow", About: "two services' demand crosses it every two minutes, in turn, and a primary fails",
 			Nodes: 6, Service: auto, Play: slowSwing},
