@@ -65,7 +65,7 @@ func tellByOpenConnection(write, attempt string) (view chain.View) {
 
 // tellByName looks up ATTEMPT.WRITE.NONCE.example. The nonce tells a resolver's retry from a second call.
 func tellByName(write, attempt string) chain.View {
-	name := strings.Join([]string{strings.ReplaceAll(attempt, "/", "-"), write, strings.ToLower(rand.Text()), "example."}, ".")
+	name := fmt.Sprintf("%s.%s.%s.example.", strings.ReplaceAll(attempt, "/", "-"), write, strings.ToLower(rand.Text()))
 	ctx, cancel := context.WithTimeout(context.Background(), hearerPatience)
 	defer cancel()
 	_, _ = net.DefaultResolver.LookupIP(ctx, "ip4", name)

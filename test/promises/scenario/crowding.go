@@ -78,14 +78,14 @@ func nodeMoves(s *Stage) {
 		s.Claim(movesAreTrue, err == nil && s.Primary() == target, "a move to %s: %v, and then %+v", target, err, s.Members())
 		s.Recover()
 
-		pair, done := s.atSitesOf(s.Primary()), make(chan error, 1)
-		go func() { done <- move(pair[1]) }()
+		pair, done := s.atSitesOf(s.Primary()), make(chan struct{})
+		go func() { defer close(done); _ = move(pair[1]) }() // It may fail.
 		s.Wait(s.Between(0, 600*ms))
 		victim := s.Shuffled(pair)[0]
 		strike(s, []string{victim})
 		s.GoesOn(victim)
 		s.Recover()
-		<-done // It may fail.
+		<-done
 		s.Recover()
 	}
 }

@@ -106,14 +106,14 @@ func layerToState(s *Stage) {
 		s.Must(s.DeployBadly())
 		trial := s.lastOperation() // It shows how long a deploy takes here.
 		for range 3 {
-			victims, done := s.Names(), make(chan error, 1)
+			victims, done := s.Names(), make(chan struct{})
 			if s.Rand.IntN(3) > 0 {
 				victims = []string{s.Primary()}
 			}
-			go func() { done <- s.Deploy() }()
+			go func() { defer close(done); _ = s.Deploy() }() // It may fail. The rules judge what it says.
 			s.Wait(s.Between(0, trial.End-trial.Start+time.Second))
 			s.Bounce("power-off", victims...)
-			<-done // It may fail. The rules judge what it says.
+			<-done
 			s.Recover()
 		}
 		if !s.Await(deploysAreTrue, recoveryBound, s.Deploy) {
@@ -129,7 +129,8 @@ func stormOfMigrations(s *Stage) {
 	// deploying gives the next release a new job, or leaves it the last one's.
 	deploying := func(deploy func() error, isNew bool) func() error {
 		return func() error {
-			if jobOf[s.release+1] = jobOf[s.release]; isNew {
+			jobOf[s.release+1] = jobOf[s.release]
+			if isNew {
 				jobOf[s.release+1] = fmt.Sprint("job-", s.release+1)
 			}
 			s.Service.More = map[string]any{"sidecars": map[string]map[string]any{"migrate": {

@@ -24,7 +24,7 @@ func requestRecordScenarios() []Scenario {
 	confined := Service{F: 1, Level: record.Session, Readers: "live", Locks: true, Tenant: "ada",
 		More: map[string]any{"sites": []string{"a", "b", "c"}}}
 	return []Scenario{{Name: "request-record", Nodes: 5, Service: confined, Play: requestRecord,
-		About: "requests with secrets fail through failovers, and a neighbour is deleted and deployed again while nodes are away"}}
+		About: "requests with secrets fail amid faults, and a neighbour is deleted and deployed again while nodes are away"}}
 }
 
 // recorded lists the nodes' files of requests that have the text.

@@ -52,7 +52,7 @@ func doze(s *Stage) {
 		s.Resting.Store(true)
 		if !s.Await(dozes, recoveryBound, func() error {
 			if status, err := s.Status(serviceName); !status.Dozing {
-				return fmt.Errorf("status: %+v, %v", status, err)
+				return errors.Join(fmt.Errorf("status: %+v", status), err)
 			}
 			return nil
 		}) {

@@ -134,7 +134,8 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 	}
 	var flags []string
 	if scenario.CallsOut {
-		if s.outside, err = serveOutside(); err != nil {
+		s.outside, err = serveOutside()
+		if err != nil {
 			return result, err
 		}
 		defer s.recordOutside()
