@@ -62,6 +62,20 @@ One run had five nodes on five cores, 256 MiB and a fifth of the peak's load. Th
 The former primary voted again 1 s after its return, and led 12 s after that. The writes' p99 was 258 ms in the five seconds around that move, and 76 and 47 ms in the next two such spans.
 So small a copy is waited for only 14 s, so a replacement did begin on the near voter. The p99 rose from 50 to 313 ms as it began, but all nodes shared their cores.
 
+Two days of 10 minutes followed, with twelve nodes on those five cores and a tenth of the load. **Their waits say nothing,** since the generator was over 95 ms late at p99. They show the steps.
+
+| | `linearizable`, with leases and 256 MiB | `session`, with 1 GiB |
+|---|---|---|
+| Promises broken | 0 | 0 |
+| Moves; copies begun | 3; 5 | 3; 6 |
+| Copies begun or dropped in the cut-off | 0 | 0 |
+| After the power loss, the lost copy makes way at | 63 s | 62 s |
+| After the cut-off begins, its node votes again at | 20.2 s | 20.3 s |
+| Writes resume after the power loss; the cut-off | 1.7 s; 2.0 s | 1.7 s; 1.3 s |
+
+In so short a day the rule for swings can hold a replacement back further. The planner does not know of leases, and still charges a local read the trip to a voter. The day with leases showed no wrong step from that.
+An earlier try at it, through the relay for single packets and beside simulations, overloaded those cores and left 29,279 requests unanswered.
+
 ## Not changed
 
 - **The source of a copy** is the nearest backup, even if that is the near voter. On the simulated reference day it is so only at the start, when there is no other.
