@@ -23,6 +23,7 @@ After eight uses with no change, the mount checks that the kernel has stored the
 | **Fetch at the first of a run** | 405, 604, 714 | 357, 350, 331 |
 
 Those had three cores of a machine with a load of about 200 on 32, so only the large differences mean anything.
+Three more pairs gave 477, 661 and 440 µs before and 809, 597 and 898 after for the first, and 417, 396 and 375 against 509, 338 and 476 for the second. No real app was timed.
 
 | Not built | Why |
 |---|---|
