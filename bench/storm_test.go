@@ -152,6 +152,14 @@ func during(samples []sample, from, until time.Time) check.Spread {
 	return check.NewSpread(waits)
 }
 
+// worstBySecond is in milliseconds.
+func worstBySecond(samples []sample, from, until time.Time) (worst []float64) {
+	for ; from.Before(until); from = from.Add(time.Second) {
+		worst = append(worst, finiteMillis(during(samples, from, from.Add(time.Second)).Max))
+	}
+	return worst
+}
+
 func describeWaits(s check.Spread) string {
 	return fmt.Sprintf("%d requests, median %.0f ms, p99 %.0f ms, worst %.0f ms",
 		s.Count, finiteMillis(s.P50), finiteMillis(s.P99), finiteMillis(s.Max))
@@ -203,6 +211,7 @@ func (s *storm) wake(name string, awake, asleep []int, random *rand.Rand) {
 	s.table.Notef(name+": of those, in the first second", "%s", describeWaits(firstSecond))
 	s.table.Notef(name+": and after it", "%s", describeWaits(during(samples, began.Add(time.Second), ended)))
 	s.table.Notef(name+": the others until those sleep", "%s", describeWaits(during(samples, ended, slept)))
+	s.table.Notef(name+": their worst in each second of that, ms", "%.0f", worstBySecond(samples, ended, slept))
 	s.table.AtMost(name+": the others' p99 rises", "%.1f times", finiteMillis(beside.P99)/finiteMillis(calm.P99), 2)
 	s.table.AtMost(name+": unanswered", "%.0f", float64(wakes.Unanswered+beside.Unanswered), 0)
 	var pause float64

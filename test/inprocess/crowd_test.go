@@ -1,10 +1,12 @@
 package inprocess
 
 import (
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
 func TestAMomentWithoutAQuorumThrowsNoStartAway(t *testing.T) {
@@ -36,4 +38,31 @@ func TestAMomentWithoutAQuorumThrowsNoStartAway(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each takes half a second to stop.
+func TestOnABusyNodeServicesThatWokeTogetherFallAsleepInTurn(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const grace = 500 * time.Millisecond
+		b, places := newBazaar(t, 1, "abc", "stop_grace: 500ms\n"), int32(max(1, threads.Most()/2))
+		here := b.machines[0]
+		keys := b.openAt(here, int(4*places+4))
+		time.Sleep(time.Minute)
+		var wakes sync.WaitGroup
+		for _, key := range keys {
+			wakes.Go(func() { b.mustWrite(here, key) })
+		}
+		wakes.Wait()
+		here.isSaturated.Store(true)
+		before := here.platform.graces.Load()
+		for seen, began := before, time.Now(); time.Since(began) < time.Minute; time.Sleep(grace) {
+			stops := here.platform.graces.Load() - seen
+			if seen += stops; stops > places {
+				t.Fatalf("%d apps were stopped at once, and there are %d places", stops, places)
+			}
+		}
+		if stops := here.platform.graces.Load() - before; int(stops) != len(keys) {
+			t.Errorf("%d of %d have fallen asleep", stops, len(keys))
+		}
+	})
 }

@@ -319,6 +319,20 @@ func (l *Leader) sleep() error {
 	})
 }
 
+// sleepInTurn waits for that turn only until ctx ends, and the app serves meanwhile. The turn lasts until it is gone.
+func (l *Leader) sleepInTurn(ctx context.Context) error {
+	p, leave := l.Primary(), l.cfg.TakeSleepTurn(ctx)
+	err := ErrUndrained
+	if ctx.Err() == nil {
+		err = l.sleep()
+	}
+	l.goroutines.Go(func() {
+		defer leave()
+		_ = l.cfg.Changed.Until(l.ctx, func() bool { return err != nil || l.Primary() != p }) // It ends either way.
+	})
+	return err
+}
+
 // Replace lets the running writes finish and commit, so that none is left in doubt, and
 // then has the primary replaced by a trial start. The caller must keep the member awake.
 // If the node begins to stop meanwhile, the deploy is left to the next leader.

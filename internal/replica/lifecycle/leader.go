@@ -187,6 +187,11 @@ func (l *Leader) Deadline() time.Duration {
 // Starting reports whether a StartPrimary is outstanding.
 func (l *Leader) Starting() bool { return l.primary == starting }
 
+// WantsSleep reports whether a Sleep that is outstanding may go on waiting for its turn, since it holds up nothing.
+func (l *Leader) WantsSleep() bool {
+	return !l.awake && !l.finished && l.primary == serving && len(l.queue) == 0
+}
+
 // SetAwake reports whether the member is awake.
 func (l *Leader) SetAwake(awake bool) { l.awake = awake }
 
