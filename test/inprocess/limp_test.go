@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,11 @@ import (
 	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/control/telemetry"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 var limping = limp.Health{Strain: 1, Peak: 1, Why: "its links lose 15% of its packets"}
@@ -58,6 +64,45 @@ func TestALimpingPrimaryGoesToItsNeighbourIfThatIsSound(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The planner's move waits for a gap in the long writes, for a minute. A flight does not.
+func TestAPrimaryThatIsCrippledWhileItWaitsForAGapStopsWaiting(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := &polled{cluster: newClusterOn(t, 1, 3, func(byte, byte) time.Duration { return 30 * time.Millisecond })}
+		c.spec = awakeSpec("limits: {request_timeout: 1h}\n")
+		c.spec.Placement = spec.PlacementAuto
+		c.create(c.spec)
+		c.findRoles()
+		demand := &telemetry.Demand{Site: c.backup.Site, Peers: c.backup.host.Peers, Service: c.registry.Service}
+		c.processes.Go(func() { demand.Run(t.Context()) })
+		c.processes.Go(func() {
+			for notify.Sleep(t.Context(), time.Second) {
+				for range 200 {
+					demand.Count(telemetry.Attempt{Service: serviceName, Write: true, Answered: true})
+				}
+			}
+		})
+		c.processes.Go(func() { // These overlap, and each ends soon.
+			for t.Context().Err() == nil {
+				c.begin(http.MethodPost, pollPath, 5*time.Second)
+			}
+		})
+		isPlanned := func() bool { return c.count("planned-move") > 0 }
+		testkit.Polling{Every: time.Second, For: time.Hour}.Await(t, "a plan", isPlanned)
+		time.Sleep(10 * time.Second)
+		if c.awaitRedundant() != c.primary {
+			t.Fatal("the move has not waited")
+		}
+		c.primary.host.Health.Set(limping)
+		began := time.Now()
+		c.await("another primary", func(s status.Service) bool {
+			return s.Primary.Node != "" && s.Primary.Node != c.primary.Name
+		})
+		if took := time.Since(began); took > drain.GapPatience/2 {
+			t.Errorf("it stayed for %v", took)
+		}
+	})
 }
 
 func TestAPrimaryStaysWhileEveryNodeLimps(t *testing.T) {

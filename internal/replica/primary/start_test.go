@@ -184,6 +184,36 @@ func TestAStartIsNotKilledForItsTimeWhileItChangesFiles(t *testing.T) {
 	})
 }
 
+// busyStart is the failure of a start that keeps a processor busy.
+type busyStart struct{ error }
+
+func (b busyStart) Unwrap() error { return b.error }
+
+func (busyStart) As(target any) bool {
+	late, isLate := target.(**app.LateStart)
+	if isLate {
+		*late = &app.LateStart{WasBusy: true}
+	}
+	return isLate
+}
+
+// The app has consumed its save while it dozed, so before there was a primary, and has changed nothing since.
+func TestACommandUndoesAnOverdueStartThatBeganInADoze(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.note("saved")
+		testkit.Check(r.t, r.primary.Amend(r.t.Context(), func(*volume.View) error { return nil }))
+		r.running, r.startTime, r.startFailure = new(counter), longStart, busyStart{app.ErrNeverHealthy}
+		r.failOver()
+		<-time.After(2 * longStart)
+		testkit.Check(r.t, r.primary.Err())
+		r.primary.AwaitUncutStart(r.t.Context())
+		if r.primary.Err() == nil {
+			r.t.Fatal("the command's cut would commit the start")
+		}
+		_ = r.awaitUndoneStart()
+	})
+}
+
 func TestAStartThatHasCommittedForACallIsNotKilledForItsTime(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.startFailure = app.ErrNeverHealthy
