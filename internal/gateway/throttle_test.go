@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +20,8 @@ type crowd struct {
 	*world
 	running, forwarded, answered, counted atomic.Int64
 	retryAfter                            sync.Map
+	// method is POST unless it is set.
+	method string
 }
 
 func newCrowd(t *testing.T) *crowd {
@@ -48,7 +53,7 @@ func (c *crowd) offer(perSecond int, length time.Duration) (sent, forwarded, ans
 	for began := time.Now(); time.Since(began) < length; <-time.After(time.Second / time.Duration(perSecond)) {
 		sent++
 		clients.Go(func() {
-			if resp := c.do(request(http.MethodPost, "/", "")); resp.StatusCode == http.StatusOK {
+			if resp := c.do(request(cmp.Or(c.method, http.MethodPost), "/", "")); resp.StatusCode == http.StatusOK {
 				c.answered.Add(1)
 			} else {
 				c.retryAfter.Store(resp.Header.Get("Retry-After"), true)
@@ -75,6 +80,30 @@ func TestTheExcessIsRefusedAtTheGatewayAndCountsAsNoDemand(t *testing.T) {
 			t.Errorf("afterwards %d of %d were answered", answered, sent)
 		}
 	})
+}
+
+// Were all told the same, their retries would come back together, and add as much again to the excess.
+func TestRefusedReadsAreToldToRetryOverAsManySecondsAsTheExcessIsLarge(t *testing.T) {
+	for perSecond, want := range map[int][]string{3500: {"1", "2", "3"}, 12500: strings.Fields("1 10 2 3 4 5 6 7 8 9")} {
+		testkit.Bubble(t, func(t *testing.T) {
+			c := newCrowd(t)
+			c.method = http.MethodGet
+			c.offer(perSecond, 2*time.Second)
+			c.retryAfter.Clear()
+			sent, forwarded, answered := c.offer(perSecond, time.Second)
+			if answered < 950 || forwarded > answered*5/4 {
+				t.Errorf("of %d reads, %d were forwarded, and %d answered", sent, forwarded, answered)
+			}
+			var told []string
+			for seconds := range c.retryAfter.Range {
+				told = append(told, seconds.(string))
+			}
+			slices.Sort(told)
+			if !slices.Equal(told, want) {
+				t.Errorf("at %d a second, they were told to retry after %v s", perSecond, told)
+			}
+		})
+	}
 }
 
 // The member queues all that it is sent, and refuses only what has waited for a quarter of a second.
