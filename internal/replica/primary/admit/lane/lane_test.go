@@ -41,24 +41,36 @@ func forEachApp(t *testing.T, test func(t *testing.T, m *model, capacity float64
 }
 
 func TestAnOverloadedAppStaysBusyAndQuickAndThenRecovers(t *testing.T) {
-	forEachApp(t, func(t *testing.T, m *model, capacity float64) {
-		const length = time.Minute
-		if calm := m.offer(0.8*capacity, length); calm.refused > 0 {
-			t.Errorf("at 0.8×: %v", calm)
+	forEachApp(t, overloadAndRecover)
+}
+
+// With these seeds, a small rise in the limit seems to gain throughput.
+func TestAChanceGainDoesNotPileRequestsUpInsideALock(t *testing.T) {
+	t.Parallel()
+	for seed, name := range map[uint64]string{7: "a lock and rejects", 15: "an unfair lock", 17: "a lock and rejects"} {
+		m := newModel(apps[name], deadline, seed)
+		m.c.ExpectBacklog(0)
+		overloadAndRecover(t, m, m.capacity())
+	}
+}
+
+func overloadAndRecover(t *testing.T, m *model, capacity float64) {
+	const length = time.Minute
+	if calm := m.offer(0.8*capacity, length); calm.refused > 0 {
+		t.Errorf("at 0.8×: %v", calm)
+	}
+	for _, multiple := range []float64{1.5, 2, 4} {
+		got := m.offer(multiple*capacity, length)
+		share := float64(len(got.waits)) / length.Seconds() / capacity
+		t.Logf("at %g×: %.0f%% of capacity: %v", multiple, 100*share, got)
+		if share < 0.9 || got.p99() > time.Second || !m.c.Overloaded(m.Now) {
+			t.Fail()
 		}
-		for _, multiple := range []float64{1.5, 2, 4} {
-			got := m.offer(multiple*capacity, length)
-			share := float64(len(got.waits)) / length.Seconds() / capacity
-			t.Logf("at %g×: %.0f%% of capacity: %v", multiple, 100*share, got)
-			if share < 0.9 || got.p99() > time.Second || !m.c.Overloaded(m.Now) {
-				t.Fail()
-			}
-			m.offer(0.8*capacity, 5*time.Second)
-			if after := m.offer(0.8*capacity, length); after.refused > 0 || m.c.Overloaded(m.Now) {
-				t.Errorf("5 s after %g×: %v", multiple, after)
-			}
+		m.offer(0.8*capacity, 5*time.Second)
+		if after := m.offer(0.8*capacity, length); after.refused > 0 || m.c.Overloaded(m.Now) {
+			t.Errorf("5 s after %g×: %v", multiple, after)
 		}
-	})
+	}
 }
 
 func TestABacklogIsServedAndNotRefused(t *testing.T) {

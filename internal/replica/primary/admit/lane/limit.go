@@ -75,6 +75,8 @@ type round struct {
 	fastest    time.Duration
 	// reached is set once a request has had to wait for room.
 	reached bool
+	// seemsParallel says that its throughput changed with the limit, and the time in the app did not rise.
+	seemsParallel bool
 }
 
 func (r round) meanTime() time.Duration { return r.work / time.Duration(r.answers) }
@@ -200,7 +202,9 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 // besideQueue takes the next limit after a round that was much slower than the idle app. Unless the app itself has
 // become slower, requests queue inside it, and a large step would only lengthen that.
 func (l *limit[T]) besideQueue(next, gain float64) float64 {
-	if took := l.round.meanTime(); gain > 0.8 && took < l.lastRound.meanTime()*6/5 {
+	took := l.round.meanTime()
+	l.round.seemsParallel = gain > 0.8 && took < l.lastRound.meanTime()*6/5
+	if l.round.seemsParallel && l.lastRound.seemsParallel { // So small a step often seems to gain by chance.
 		l.idleTime = took
 		return next
 	}
@@ -212,7 +216,7 @@ func (l *limit[T]) besideQueue(next, gain float64) float64 {
 func (l *limit[T]) makeRoomFor(rate float64) {
 	needed := int(step * rate * l.usualTime.Seconds())
 	finishedSoon := int(min(slowdownTimeInApp, l.deadline/10) / max(l.usualGap, 1))
-	l.allowed = max(l.allowed, min(needed, finishedSoon, 4*usualLimit))
+	l.allowed = max(l.allowed, min(needed, finishedSoon, 8*usualLimit))
 }
 
 // gainOver estimates how throughput depends on the number of requests in the app, where one
