@@ -220,6 +220,7 @@ func (c counts) excess(elapsed time.Duration, expected float64) time.Duration {
 func (j *Judge) endPeriod(now time.Duration, waiting int) {
 	c := j.thisPeriod
 	isDeserted := c.isMany(c.left) && 2*c.left > c.answered
+	isShrinking := float64(j.lastWaiting-waiting) > leastDrain*float64(c.answered)
 	switch {
 	case j.isTooHigh:
 		j.standing = 0
@@ -229,14 +230,15 @@ func (j *Judge) endPeriod(now time.Duration, waiting int) {
 		}
 	case waiting == 0:
 		j.standing = 0
-	case float64(j.lastWaiting-waiting) > leastDrain*float64(c.answered):
+	case isShrinking:
 		j.standing = max(j.standing-period/2, 0)
 	default:
 		j.standing += period
 	}
 	isTooLong := float64(waiting) > max(j.present, j.best/2)*mostWork.Seconds()
 	isHarmful := isDeserted || isTooLong || now < j.waryUntil
-	isHopeless := j.standing >= leastStanding && isHarmful || j.standing >= longestStanding
+	// One that stood while the service was cold may be shrinking by the time that it is judged.
+	isHopeless := j.standing >= leastStanding && isHarmful && !isShrinking || j.standing >= longestStanding
 	switch {
 	case now < j.excusedUntil:
 	case isHopeless:
