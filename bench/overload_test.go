@@ -85,6 +85,28 @@ func BenchmarkOverload(b *testing.B) {
 	}
 }
 
+// BenchmarkWakeIntoOverload has a crowd find a service asleep. Its app is short of CPU, and takes a second to start.
+func BenchmarkWakeIntoOverload(b *testing.B) {
+	const multiple = 3
+	defer CollectRarely()()
+	spec := rig.Hostile("mmap").With(rig.Spec{"readers": "none", "sleep": "3s"}).WithEnv(apps.EnvStartTime, "1s")
+	o := newOverload(b, spec)
+	o.capacity = *overloadCapacity
+	if o.capacity == 0 {
+		o.findCapacity("capacity")
+	}
+	o.Await("sleep", func(s status.Service) bool { return s.Asleep })
+	Hold(b, 3*leadIn) // until its copies are closed
+	o.start(overloadPatience)
+	first, later := o.offer(multiple, 3*leadIn), o.hold(Length(10*time.Second))
+	o.finish()
+	o.table.Notef("useful answers from 2 to 6 s, of capacity", "%.0f%%", 100*o.answerRate(first)/o.capacity)
+	o.table.Notef("  attempts", "%s", o.fates(first))
+	o.table.AtLeast("and from 8 s", "%.0f%%", 100*o.answerRate(later)/o.capacity, 90)
+	o.table.Notef("  attempts", "%s", o.fates(later))
+	o.table.Notef("the first refusal, after", "%.1f s", o.firstRefusal(first))
+}
+
 type overload struct {
 	*rig.Service
 	b        *testing.B

@@ -30,6 +30,8 @@ const (
 	memory = 400 * time.Millisecond
 	// The ceiling falls by perRefusal and rises by perAnswer, so it is steady when one request in twelve is refused.
 	perRefusal, perAnswer = 0.5, 0.04
+	// Until a calm node has shown otherwise, a request's work is the app's and at most firstBesideApp.
+	firstBesideApp = 20 * time.Millisecond
 	// The usual work falls over quickRounds, and rises over slowRounds.
 	quickRounds, slowRounds = 4, 128
 )
@@ -103,9 +105,9 @@ type round struct {
 	answers, samples int
 	isUnderPressure  bool
 	// These are sums over the answers.
-	own, work, inflation, delay time.Duration
-	inFlight                    int
-	delays                      [mostSamples]time.Duration
+	own, work, app, inflation, delay time.Duration
+	inFlight                         int
+	delays                           [mostSamples]time.Duration
 }
 
 // note takes an outcome, beside which so many requests count as in flight.
@@ -137,6 +139,7 @@ func (l *limit) noteAnswer(now time.Duration, o Outcome, inFlight int) time.Dura
 	}
 	r.answers, r.inFlight = r.answers+1, r.inFlight+inFlight
 	r.own, r.work, r.delay = r.own+own, r.work+work, r.delay+delay
+	r.app += min(o.App, work)
 	r.isUnderPressure = r.isUnderPressure || o.IsUnderPressure
 	if l.usualWork > 0 && (o.IsUnderPressure || now < l.strictUntil) {
 		r.inflation += work - l.usualWork
@@ -198,6 +201,8 @@ func (l *limit) learnUsualWork(work time.Duration, isCalm bool) {
 	isSmallest := l.round.inFlight <= fewRequests*l.round.answers || l.rate < l.leastRate && !l.round.isUnderPressure
 	mayRise := l.round.began >= l.explainedUntil
 	switch {
+	case l.usualWork == 0 && l.round.isUnderPressure: // The first answers have queued already, as in a crowd's wake.
+		l.usualWork = min(work, l.round.app/time.Duration(l.round.answers)+firstBesideApp)
 	case l.usualWork == 0:
 		l.usualWork = work
 	case work < l.usualWork, isSmallest && !isCalm && mayRise: // No smaller window would shorten it.

@@ -39,6 +39,8 @@ type job struct {
 	// hash tells it from other jobs, and home is the gateway of its first attempt.
 	hash uint64
 	home int
+	// Unless leavesAfter is zero, its client leaves so soon, and never tries again.
+	leavesAfter time.Duration
 }
 
 type attempt struct {
@@ -68,6 +70,8 @@ type model struct {
 
 	// There is no primary until upAt. The processor is busy until idleAt, and its host withholds it for stall in 100 ms.
 	upAt, idleAt, stall time.Duration
+	// Until noticedAt, gateways take the primary to be working.
+	noticedAt time.Duration
 	// isCrowded has the node report a shortage of CPU that others cause.
 	isCrowded bool
 	busy      int
@@ -132,7 +136,9 @@ func (m *model) try(j *job) {
 		m.refuse(a)
 		return
 	}
-	if m.isImpatient {
+	if j.leavesAfter > 0 {
+		m.At(m.Now+j.leavesAfter, func() { m.abandon(a) })
+	} else if m.isImpatient {
 		m.At(m.Now+time.Duration(300*math.Pow(10, m.rng.Float64())*float64(ms)), func() { m.abandon(a) })
 	}
 	a.request.Tell = func(admitted bool) {
@@ -142,7 +148,7 @@ func (m *model) try(j *job) {
 			m.refuse(a)
 		}
 	}
-	if m.Now < m.upAt && w.IsPilingUp(m.Now) {
+	if m.noticedAt <= m.Now && m.Now < m.upAt && w.IsPilingUp(m.Now) {
 		w.ExpectBacklog(m.Now)
 	}
 	if w.Enter(m.Now, a.request, j.client) {
@@ -151,7 +157,7 @@ func (m *model) try(j *job) {
 }
 
 func (m *model) retry(j *job, after time.Duration) {
-	if m.Now+after-j.due < m.patience {
+	if m.Now+after-j.due < m.patience && j.leavesAfter == 0 {
 		m.At(m.Now+after, func() { m.try(j) })
 	}
 }
@@ -248,6 +254,7 @@ func (m *model) admit() {
 		m.At(m.Now+m.work, func() {
 			m.busy--
 			m.lane.Finished(m.Now, &a.ticket)
+			a.outcome.App = m.Now - a.ticket.AdmittedAt
 			m.compute(m.cpu/2, func() { m.reply(a, Answered) })
 			m.admit()
 		})
@@ -281,6 +288,12 @@ func (m *model) reply(a *attempt, fate Fate) {
 func (m *model) failOver(outage time.Duration) {
 	m.upAt = m.Now + outage
 	m.At(m.upAt, func() { m.lane.ExpectBacklog(m.Now) })
+}
+
+// wake is a failover of which gateways learn only from the first refusal of a request that has waited for the app.
+func (m *model) wake(start time.Duration) {
+	m.noticedAt = m.Now + 500*ms
+	m.failOver(start)
 }
 
 // usefulShare returns the share of the capacity that went to answers for which a client was waiting.

@@ -50,6 +50,8 @@ const (
 	longestExplained = 10 * time.Second
 	// The answers of a service's first seconds, until knownAfter, do not show that it is quick.
 	knownAfter = 2 * time.Second
+	// crowdAtWake requests may be on their way to a service that has answered none lately.
+	crowdAtWake = 2 * manyRequests
 	// A window is lifted once it has not been needed for calmAfter, or nothing has shown an overload for silentAfter.
 	calmAfter, silentAfter = time.Second, 5 * time.Second
 )
@@ -327,13 +329,17 @@ func (w *Window) advance(now time.Duration) {
 func (w *Window) Lift() { w.isOn, w.leavers = false, nil }
 
 // IsPilingUp reports whether much work is in flight, and a service that was answering promptly has just stopped.
-// One that takes longer is left out, since each trip that a window adds would cost it much.
+// So it is if a crowd has come to one at rest. One that is known to take longer is left out, since each trip that a
+// window adds would cost it much.
 func (w *Window) IsPilingUp(now time.Duration) bool {
 	silence := now - w.limit.answeredAt
 	isKnownToBeQuick := w.limit.answeredAt >= knownAfter && w.limit.ownTime < longDelay
 	isMuchWork := w.inFlight >= manyRequests/8 && time.Duration(w.inFlight)*w.limit.usualWork >= longDelay
 	hasJustStopped := longDelay < silence && silence < silentAfter
-	return !w.isOn && (w.inFlight >= manyRequests || isMuchWork) && isKnownToBeQuick && hasJustStopped
+	isOutage := (w.inFlight >= manyRequests || isMuchWork) && isKnownToBeQuick && hasJustStopped
+	wasAtRest := w.limit.answeredAt == 0 || silence >= silentAfter
+	isWake := w.inFlight >= crowdAtWake && wasAtRest && w.limit.ownTime < longDelay
+	return !w.isOn && (isOutage || isWake)
 }
 
 // ExpectBacklog turns the window on, so that the requests of an outage do not all reach the next primary at once.

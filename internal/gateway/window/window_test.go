@@ -29,55 +29,61 @@ func forEachModel(t *testing.T, test func(*testing.T, *model)) {
 				t.Parallel()
 				for seed := range *seeds {
 					t.Log("seed", seed)
-					m := newModel(s, seed)
-					m.isImpatient = isImpatient
-					m.lane.ExpectBacklog(0)
-					test(t, m)
+					test(t, newStartedModel(s, seed, isImpatient))
 				}
 			})
 		}
 	}
 }
 
-func TestAnOverloadIsRefusedPromptlyAndCostsLittle(t *testing.T) {
-	forEachModel(t, func(t *testing.T, m *model) {
-		m.patience = 3 * time.Second
-		m.offer(0.7, 10*time.Second)
-		// At four times its capacity, a tenth of the processor goes to refusals.
-		for _, phase := range []struct{ share, leastUseful float64 }{{1.5, 0.9}, {4, 0.85}} {
-			began := m.offer(phase.share, 6*time.Second)
-			m.refusedAfter = nil
-			m.offer(phase.share, 4*time.Second)
-			useful, refusedAfter := m.usefulShare(began+2*time.Second, m.Now), quantile(0.9, m.refusedAfter)
-			ended := m.offer(0.7, 10*time.Second)
-			m.RunUntil(m.Now + time.Second)
-			after := m.wait(0.95, ended+5*time.Second, m.Now)
-			t.Logf("at %g×, %.0f%% is useful, and a refusal takes %v; then p95 is %v",
-				phase.share, 100*useful, refusedAfter, after)
-			if useful < phase.leastUseful || len(m.refusedAfter) == 0 || max(refusedAfter, after) > time.Second {
-				t.Fail()
-			}
+func newStartedModel(s service, seed uint64, isImpatient bool) *model {
+	m := newModel(s, seed)
+	m.isImpatient = isImpatient
+	m.lane.ExpectBacklog(0)
+	return m
+}
+
+func TestAnOverloadIsRefusedPromptlyAndCostsLittle(t *testing.T) { forEachModel(t, overloadTwice) }
+
+func overloadTwice(t *testing.T, m *model) {
+	m.patience = 3 * time.Second
+	m.offer(0.7, 10*time.Second)
+	// At four times its capacity, a tenth of the processor goes to refusals.
+	for _, phase := range []struct{ share, leastUseful float64 }{{1.5, 0.9}, {4, 0.85}} {
+		began := m.offer(phase.share, 6*time.Second)
+		m.refusedAfter = nil
+		m.offer(phase.share, 4*time.Second)
+		useful, refusedAfter := m.usefulShare(began+2*time.Second, m.Now), quantile(0.9, m.refusedAfter)
+		ended := m.offer(0.7, 10*time.Second)
+		m.RunUntil(m.Now + time.Second)
+		after := m.wait(0.95, ended+5*time.Second, m.Now)
+		t.Logf("at %g×, %.0f%% is useful, and a refusal takes %v; then p95 is %v",
+			phase.share, 100*useful, refusedAfter, after)
+		if useful < phase.leastUseful || len(m.refusedAfter) == 0 || max(refusedAfter, after) > time.Second {
+			t.Fail()
 		}
-	})
+	}
 }
 
 // The service stands still for a moment in each second, as a database does for a checkpoint. Were each moment's queue
 // taken for a sign that the overload goes on, requests would be refused for good.
 func TestAnOverloadEndsThoughTheServiceKeepsStalling(t *testing.T) {
-	forEachModel(t, func(t *testing.T, m *model) {
-		m.patience = 3 * time.Second
-		for at := time.Duration(0); at < time.Minute; at += time.Second {
-			m.At(at, func() { m.compute(150*ms, func() {}) })
-		}
-		m.offer(0.6, 8*time.Second)
-		m.offer(2, 6*time.Second)
-		m.offer(0.6, 5*time.Second)
-		m.refusedAfter = nil
-		m.offer(0.6, 8*time.Second)
-		if len(m.refusedAfter) > 0 {
-			t.Errorf("%d are refused, over 5 s after the overload", len(m.refusedAfter))
-		}
-	})
+	forEachModel(t, overloadAmidStalls)
+}
+
+func overloadAmidStalls(t *testing.T, m *model) {
+	m.patience = 3 * time.Second
+	for at := time.Duration(0); at < time.Minute; at += time.Second {
+		m.At(at, func() { m.compute(150*ms, func() {}) })
+	}
+	m.offer(0.6, 8*time.Second)
+	m.offer(2, 6*time.Second)
+	m.offer(0.6, 5*time.Second)
+	m.refusedAfter = nil
+	m.offer(0.6, 8*time.Second)
+	if len(m.refusedAfter) > 0 {
+		t.Errorf("%d are refused, over 5 s after the overload", len(m.refusedAfter))
+	}
 }
 
 func TestAFailoverAtFourFifthsOfCapacityIsSoonOver(t *testing.T) {
@@ -120,11 +126,11 @@ func TestTheRetriesOfABacklogDoNotPassForNewRequests(t *testing.T) {
 	}
 }
 
-// Two seeds of the first twelve fail.
+// With these seeds the backlog has stood for seconds, and has only just begun to shrink when its excuse runs out.
 func TestNoFailoverToAColdPrimaryEndsInRefusals(t *testing.T) {
-	if !testkit.KnownBug(t, "waits are normal after") {
-		failOverToAColdPrimary(t, 4)
-	}
+	t.Parallel()
+	failOverToAColdPrimary(t, 4)
+	failOverToAColdPrimary(t, 11)
 }
 
 func failOverToAColdPrimary(t *testing.T, seed uint64) {
@@ -189,13 +195,19 @@ func TestAnAppOnACrowdedMachineIsRefusedNothing(t *testing.T) {
 }
 
 func TestALagOfASecondOnACrowdedMachineGetsNobodyRefused(t *testing.T) {
-	m := newModel(service{cpu: 2 * ms, workers: 1000, work: 10 * ms, trips: near[:1]}, 0)
+	for seed := range *seeds {
+		lagBy(t, time.Second, seed)
+	}
+}
+
+func lagBy(t *testing.T, lag time.Duration, seed uint64) {
+	m := newModel(service{cpu: 2 * ms, workers: 1000, work: 10 * ms, trips: near[:1]}, seed)
 	m.isCrowded = true
 	m.offer(0.32, 5*time.Second)
-	m.work = time.Second
+	m.work = lag
 	m.offer(0.32, 15*time.Second)
 	if len(m.refusedAfter) > 0 {
-		t.Errorf("%d are refused", len(m.refusedAfter))
+		t.Errorf("seed %d: %d are refused", seed, len(m.refusedAfter))
 	}
 }
 
@@ -233,10 +245,10 @@ func TestAnAppThatBecomesSlowerInAnOverloadIsNotHeldBackForGood(t *testing.T) {
 	}
 }
 
-func TestAFloodGetsOnlyItsOwnRequestsRefused(t *testing.T) {
-	forEachModel(t, func(t *testing.T, m *model) {
-		expectOthersServed(t, m, floodBesideOthers(m))
-	})
+func TestAFloodGetsOnlyItsOwnRequestsRefused(t *testing.T) { forEachModel(t, flood) }
+
+func flood(t *testing.T, m *model) {
+	expectOthersServed(t, m, floodBesideOthers(m))
 }
 
 // One address sends most of the requests, as an unnamed load balancer may, and the others alone are too many.
@@ -277,6 +289,72 @@ func expectOthersServed(t *testing.T, m *model, from time.Duration) {
 	}
 }
 
+func TestDesertersWhoOverloadAnAppAreRefusedAndOneGetsNobodyElseRefused(t *testing.T) {
+	t.Parallel()
+	for _, deserters := range []int{1, 5, 200} {
+		for seed := range *seeds {
+			theirs, visitors := refusalsBesideDeserters(deserters, seed)
+			if theirs == 0 || deserters == 1 && visitors > 0 {
+				t.Errorf("seed %d: %d deserters had %d refusals, and the visitor %d", seed, deserters, theirs, visitors)
+			}
+		}
+	}
+}
+
+func TestOnlyACrowdThatKeepsLeavingGetsOthersRefused(t *testing.T) {
+	if testkit.KnownBug(t, "the visitor was refused") {
+		return
+	}
+	for seed := range *seeds {
+		if _, visitors := refusalsBesideDeserters(5, seed); visitors > 0 {
+			t.Errorf("seed %d: beside five deserters, the visitor was refused %d times", seed, visitors)
+		}
+	}
+}
+
+// The deserters ask for twice what the app can do, and leave after 200 ms. Then a visitor asks for 20 files at once.
+func refusalsBesideDeserters(deserters int, seed uint64) (theirs, visitors int) {
+	m := newModel(services["one lock"], seed)
+	m.offer(0.2, 5*time.Second)
+	first := len(m.jobs)
+	m.schedule(2, 20*time.Second, "")
+	for i, j := range m.jobs[first:] {
+		j.client, j.leavesAfter = fmt.Sprint("deserter ", i%deserters), 200*ms
+	}
+	m.RunUntil(m.Now + 10*time.Second)
+	theirs, files := len(m.refusedAfter), make([]job, 20)
+	for i := range files {
+		files[i] = job{client: "visitor", due: m.Now}
+		m.try(&files[i])
+	}
+	m.RunUntil(m.Now + 10*time.Second)
+	for _, j := range files {
+		visitors += j.refusals
+	}
+	return theirs, visitors
+}
+
+// No gateway knows how quick the service is, and its first answers have queued already.
+func TestAWakeIntoThreeTimesTheCapacityDoesNotCollapse(t *testing.T) {
+	t.Parallel()
+	for _, start := range []time.Duration{200 * ms, time.Second, 3 * time.Second} {
+		for seed := range *seeds {
+			wakeIntoOverload(t, services["short of CPU"], seed, start)
+		}
+	}
+}
+
+func wakeIntoOverload(t *testing.T, s service, seed uint64, start time.Duration) {
+	m := newModel(s, seed)
+	m.isImpatient, m.patience = true, 3*time.Second
+	m.wake(start)
+	m.offer(3, start+11*time.Second)
+	early, late := m.usefulShare(start+3*time.Second, start+7*time.Second), m.usefulShare(start+7*time.Second, m.Now)
+	if early < 0.5 || late < 0.9 {
+		t.Errorf("seed %d: %.0f%% is useful 3 s after a start of %v, and %.0f%% after 7", seed, 100*early, start, 100*late)
+	}
+}
+
 func TestAWindowThatOnlyPollsKeepFullIsLifted(t *testing.T) {
 	w, refused := New(), new(Request)
 	w.Enter(0, refused, "first")
@@ -312,6 +390,7 @@ func TestAWindowAccountsForEveryRequest(t *testing.T) {
 			m.schedule(m.rng.Float64(), time.Second, "flood")
 			m.offer(0.01+2*m.rng.Float64(), time.Duration(m.rng.IntN(3000))*ms)
 		}
+		m.stall = 0 // At up to 89%, the processor may otherwise be minutes behind.
 		m.RunUntil(m.Now + time.Minute)
 		for _, w := range m.gateways {
 			if w.IsOn() || w.Waiting() != 0 || w.InFlight() != 0 || w.counted != 0 || len(w.sent)+len(w.backlog) > 0 {
