@@ -103,7 +103,7 @@ The host was busy by then, and more so in that build's runs. In most runs the cl
 **This settles nothing, and does not clear the new code:** it was the worse in most figures, and had no calm run. At 65 to 73 s the two recover about equally often, but the new one keeps less at 2×.
 The host may be the cause, or that build's laxer bar on trials, which has since been tightened and not timed again.
 
-With `-seeds 12`, five of the window's model tests miss on one to three runs each. Two failovers to a cold primary end in 2,000 refusals, as the real ones do (`TestNoFailoverToAColdPrimaryEndsInRefusals`).
+With `-seeds 12`, five of the window's model tests [then missed](#the-misses-traced) on one to three runs each. Two failovers to a cold primary end in 2,000 refusals, as the real ones do (`TestNoFailoverToAColdPrimaryEndsInRefusals`).
 The others miss narrowly: a failover of 6 s, 86% useful, up to 6 late refusals, and up to 9 of 84,000 refusals that were not the flood's.
 
 Two more cases ran in the model with both builds. On a host that withholds up to 45%, they keep the same useful work.
@@ -139,6 +139,45 @@ The model had a quarter, at a third of the gateways. An outage of a second leave
 To refuse such a backlog after one second, and not four, is in "demand: try refusing a backlog that its own retries feed, for comparison". In one failover on a crowded machine, a looser form of it cut the attempts that were left from 2,500 a second to 200.
 But the refusals then took a tenth of the core, and waits were no better. It would also refuse the backlog of any app that is cold for a second, however large its machine. It is not kept.
 **What is needed is a cheaper connection, or another machine to take them.**
+
+## The misses, traced
+
+With `-seeds 24`, six of the window's model tests missed, and the lane's with 3 seeds of 20.
+
+| The miss | At fault | Now |
+|---|---|---|
+| A failover to a cold primary ends in refusals | The product | [Fixed](bugs/a-shrinking-backlog-was-refused.md) |
+| A lock's p99 is over a second | The product | [Fixed](bugs/a-lanes-limit-missed-both-ways.md) |
+| A wake into 3× does nothing useful | The product | [Fixed](bugs/a-wake-into-an-overload-collapsed.md) |
+| Requests stay in flight | The model, which left its processor stalled by up to 89% as it waited for them | It ends the stall. |
+| An app of 50 requests/s keeps 78 to 86% at 1.5×, with 4 seeds | The product. Answers that are wasted lower the window's rate, so it takes the queue inside the app for a slower app. | Open. To count the wasted ones cured three seeds, and starved an app that had truly become slower with all 24. |
+| It keeps about 45% after a wake into 3× | The product. The window keeps the excess from the lane, which so sees only a slowdown, and lets a second of work into the app. | Open |
+| 1 to 9 of a flood's refusals are others', in 4 runs of 240. 1 or 6 come late after an overload, in 2. A failover takes 6 s, in 1 of 192. | Not traced, so taken for the product's | Open |
+
+**0.4.0's two tests.** It spread every `Retry-After`. A write's is now one second by design, and `TestRefusedReadsAreToldToRetryOverAsManySecondsAsTheExcessIsLarge` has the old demand for reads.
+It also had a visitor refused beside 200 clients that left their polls, and not beside one or five. Polls now get nobody refused, so that test's deserters now overload the app, in the model, which has a lane.
+Beside one of them the visitor is refused nothing. **Beside five, about half of its 20 files are refused once,** since its burst is then the longest queue. A gateway alone, with ten requests in flight and few answers, takes such deserters for polls.
+
+**A wake on real nodes.** `-bench WakeIntoOverload -length 8s -overload-capacity 1200`, with the program before and after the window's two changes, in turn. All had five cores of a machine at a load average of about 200, so the true capacity varied.
+
+| Three runs | Before | After |
+|---|---|---|
+| Useful from 2 to 6 s, % | 99, 80, 124 | 79, 116, 103 |
+| Attempts that were left meanwhile, a second | 1,067, 626, 359 | 224, 149, 189 |
+| Useful from 8 s, % | 111, 111, 105 | 101, 122, 89 |
+
+Fewer are left, and the noise hides any other difference. One earlier run of the old program kept 48 and 59%.
+
+**A refusal, profiled again.** `perf record` on three nodes at 4×, for 5 s with about 30,000 refusals. The clients were starved, so that run's rates say nothing.
+
+| For each refusal, µs | Sending | Receiving | Parsing | The gateway's own steps, with the request's record |
+|---|---|---|---|---|
+| As measured | 43 | 25 | 5 | 15 |
+| Without other nodes' programs in the kernel | 26 | 10 | 5 | 15 |
+
+Receiving and parsing are estimated from paths that other requests share. A refusal already skips net/http, has a ready body, logs nothing and keeps its connection.
+With no steps of the gateway's own it would cost 41 µs, where 90% allows 14. So [the roofline](#what-a-refusal-costs) stands, and nothing was changed.
+Each node attaches its own programs to the tracepoints of sockets, and every node on the machine pays for all of them. With 69 nodes that was 17% of their CPU. **So a machine with many nodes overstates what a refusal or a connection costs.**
 
 ## Wrong guesses, and what is left
 

@@ -154,7 +154,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - While a primary is near its capacity, reads move between it and a nearby copy about once a second, and waits swing with them. **The reopening app's waits were not normal again after a stall in three runs of four.**
 - **Only keyed writes are counted exactly once in demand.** Other requests are estimated from those. Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
-- An app that takes 100 ms or more for each request in turn is given 32 at first, and again after each move. The slow lock's p99 just misses its bound with one seed in eight.
+- An app that takes 100 ms or more for each request in turn is given 32 at first, and again after each move.
+- **Four of the window's model tests miss with some seeds, and five deserters get a visitor refused.** [Each has an expected failure](demand.md#the-misses-traced). To try for the slow app: tell the lane of requests whose clients left while they were in the app.
 - A node that has handed over as it stops often logs `stopping without a handover`, because success ends the context first.
 - The bottlenecks `disk` and `link` are tested only with made-up counters. A slow disk at another member is reported as `link`.
 

@@ -170,4 +170,8 @@ go test -tags seccomp ./bench -run '^$' -benchtime 1x -bench '^BenchmarkStorm$' 
 | The host withheld the processors, in s | 97, 28, 7 | 4, 2, 19 |
 
 No request went unanswered, no node was taken for down, and no write was lost or doubled. Wakes are seven times as quick, but **the neighbours' p99 misses its target of 2× by more than before.**
-The storm is shorter, so that p99 is of some 200 requests in place of 1,000. The neighbours' worst wait afterwards is six times as long, and was not traced. Starting 500 apps to doze again is the first suspect.
+The storm is shorter, so that p99 is of some 200 requests in place of 1,000. The neighbours' worst wait afterwards is six times as long, and is traced below.
+
+## Falling asleep in turn
+
+The worst wait came when [the whole storm fell asleep at once](bugs/a-storm-fell-asleep-at-once.md).

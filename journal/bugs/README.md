@@ -861,3 +861,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A short cut-off cost a working copy](a-short-cut-off-cost-a-working-copy.md)
 - [A deleted service's requests stayed on record](a-deleted-services-requests-stayed.md)
 - [A job made a bad release last for a minute](a-job-made-a-bad-release-last-a-minute.md)
+- [A wake into an overload collapsed](a-wake-into-an-overload-collapsed.md)
+- [A backlog was refused just as it began to shrink](a-shrinking-backlog-was-refused.md)
+- [A lane's limit was too high for a lock, and too low for a lagging app](a-lanes-limit-missed-both-ways.md)
+- [Services that woke together were all stopped at once](a-storm-fell-asleep-at-once.md)
