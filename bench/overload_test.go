@@ -85,8 +85,8 @@ func BenchmarkOverload(b *testing.B) {
 	}
 }
 
-// BenchmarkWakeIntoOverload has a crowd find a service asleep. Its app is short of CPU, and takes a second to start.
-func BenchmarkWakeIntoOverload(b *testing.B) {
+// BenchmarkWakingCrowd has a crowd find a service asleep. Its app is short of CPU, and takes a second to start.
+func BenchmarkWakingCrowd(b *testing.B) {
 	const multiple = 3
 	defer CollectRarely()()
 	spec := rig.Hostile("mmap").With(rig.Spec{"readers": "none", "sleep": "3s"}).WithEnv(apps.EnvStartTime, "1s")

@@ -148,7 +148,7 @@ With `-seeds 24`, six of the window's model tests missed, and the lane's with 3 
 |---|---|---|
 | A failover to a cold primary ends in refusals | The product | [Fixed](bugs/a-shrinking-backlog-was-refused.md) |
 | A lock's p99 is over a second | The product | [Fixed](bugs/a-lanes-limit-missed-both-ways.md) |
-| A wake into 3× does nothing useful | The product | [Fixed](bugs/a-wake-into-an-overload-collapsed.md) |
+| A wake into 3× does nothing useful | The product | [It recovers, but only after up to 12 s](bugs/a-wake-into-an-overload-collapsed.md). |
 | Requests stay in flight | The model, which left its processor stalled by up to 89% as it waited for them | It ends the stall. |
 | An app of 50 requests/s keeps 78 to 86% at 1.5×, with 4 seeds | The product. Answers that are wasted lower the window's rate, so it takes the queue inside the app for a slower app. | Open. To count the wasted ones cured three seeds, and starved an app that had truly become slower with all 24. |
 | It keeps about 45% after a wake into 3× | The product. The window keeps the excess from the lane, which so sees only a slowdown, and lets a second of work into the app. | Open |
@@ -158,9 +158,9 @@ With `-seeds 24`, six of the window's model tests missed, and the lane's with 3 
 It also had a visitor refused beside 200 clients that left their polls, and not beside one or five. Polls now get nobody refused, so that test's deserters now overload the app, in the model, which has a lane.
 Beside one of them the visitor is refused nothing. **Beside five, about half of its 20 files are refused once,** since its burst is then the longest queue. A gateway alone, with ten requests in flight and few answers, takes such deserters for polls.
 
-**A wake on real nodes.** `-bench WakeIntoOverload -length 8s -overload-capacity 1200`, with the program before and after the window's two changes, in turn. All had five cores of a machine at a load average of about 200, so the true capacity varied.
+**A wake on real nodes.** `-bench WakingCrowd -length 8s -overload-capacity 1200`, with the old program and one that had [both changes that were not kept](bugs/a-wake-into-an-overload-collapsed.md), in turn. The change that was kept was not timed so. All had five cores of a machine at a load average of about 200, so the true capacity varied.
 
-| Three runs | Before | After |
+| Three runs | Old | With both |
 |---|---|---|
 | Useful from 2 to 6 s, % | 99, 80, 124 | 79, 116, 103 |
 | Attempts that were left meanwhile, a second | 1,067, 626, 359 | 224, 149, 189 |

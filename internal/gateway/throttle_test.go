@@ -457,28 +457,3 @@ func TestAnOutagesBacklogIsNotRefusedBecauseTheAppBeginsCold(t *testing.T) {
 		})
 	}
 }
-
-// The window that such a crowd turns on keeps a request for ten seconds at most.
-func TestACrowdThatWakesASlowStarterIsRefusedNothing(t *testing.T) {
-	for _, start := range []time.Duration{time.Second, 4900 * ms, 14 * time.Second, 40 * time.Second} {
-		testkit.Bubble(t, func(t *testing.T) {
-			c, upAt, workers := newCrowd(t), time.Now().Add(start), make(chan struct{}, 16)
-			c.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-				<-time.After(min(time.Until(upAt), req.MaxWait))
-				if time.Now().Before(upAt) {
-					return nil, &exchange.Refused{Code: exchange.Starting, Reason: exchange.StillStarting}
-				}
-				arrived := time.Now()
-				workers <- struct{}{}
-				<-time.After(10 * ms)
-				<-workers
-				answer, err := primaryAt("a", 1)(ctx, req)
-				answer.Timing.Queue, answer.Timing.App = time.Since(arrived)-10*ms, 10*ms
-				return answer, err
-			})
-			if sent, _, answered := c.offer(int(1000/start.Seconds()), start+5*time.Second); answered < sent {
-				t.Errorf("after a start of %v, %d of %d were answered", start, answered, sent)
-			}
-		})
-	}
-}

@@ -1,21 +1,23 @@
 # A wake into an overload collapsed
 
-**Found by.** The window's model, before any release had the window. An app that was short of CPU woke into three times its capacity, and no answer was useful for the 20 s of the run.
+**Found by.** The window's model, before any release had the window. An app that was short of CPU woke into three times its capacity. Next to nothing was useful for 20 s, and it never recovered fully.
 
-**Causes.**
+**Cause.** A window took the work of its first answers for the usual. Those had queued for a second, so no later queue showed.
 
-1. A window took the work of its first answers for the usual. Those had queued for a second, so no later queue showed.
-2. A window turned on before a primary was ready only if the service had answered lately. So every request of the start was sent.
+**Fix.** If answers fall behind, and the node has been short of CPU since the first of them, the usual work is at most the app's time and 20 ms.
 
-**Fix.** If the first answers come from a node that is short of CPU, the usual work is at most the app's time and 20 ms. A window also turns on once 128 requests are on their way to a service at rest that has no working primary.
+| Useful work in each 4 s, %, with impatient clients and one seed | Before | After |
+|---|---|---|
+| A start of 0.2 s | 17, 0, 0, 11, 56, 55 | 20, 89, 92, 92, 92, 92 |
+| 1 s | 2, 0, 0, 0, 0, 11 | **2, 0, 0,** 89, 93, 93 |
+| 3 s | 0, 0, 40, 79, 77, 82 | **0, 0, 44,** 93, 93, 92 |
 
-| Useful work from 7 s after the start, with two seeds, % | A start of 0.2 s | 1 s | 3 s |
-|---|---|---|---|
-| With only the second fix | 0, 0 | 0, 0 | 56, 63 |
-| With only the first | over 90 | 8, 25 | 92, 82 |
-| With both | over 90 | over 90 | over 90 |
+**What is left.** The window is off during the start, so all of its requests are sent, and nothing is useful until the node has worked them off: `TestAWakeIntoThreeTimesTheCapacityDoesNotCollapse`.
+With patient clients and a start of 3 s, the model stays at about 70%. [Real nodes did not collapse](../demand.md#the-misses-traced), but their gateways knew the service.
 
-**What is left.** A gateway learns of a start after 500 ms, so one that is just shorter lets most through. With 450 ms the model does next to nothing useful until 8 s, and 93% from then.
-[Real nodes did not collapse](../demand.md#the-misses-traced) with either program, but their gateways knew the service.
+| Tried, and not kept | Why |
+|---|---|
+| To make that guess at once, without waiting for answers to fall behind | A new primary's slow backlog was refused, in `TestASaturatedNodeRefusesWithinASecond`. |
+| Also to turn the window on once 128 requests wait for a service that has answered none lately | With a start of 1 s, 74% was then useful from 4 s. But it held the writes of an ordinary failover for up to 550 ms, where a round trip is allowed, in `TestFailoverWastesNoTimeAndRaisesNoStorm`. It needs to know a wake from an election. |
 
-**Tests.** `TestAWakeIntoThreeTimesTheCapacityDoesNotCollapse`, and `TestACrowdThatWakesASlowStarterIsRefusedNothing` for what the fix could have cost.
+**Test.** `TestAWakeIntoThreeTimesTheCapacityRecovers`.

@@ -30,7 +30,7 @@ const (
 	memory = 400 * time.Millisecond
 	// The ceiling falls by perRefusal and rises by perAnswer, so it is steady when one request in twelve is refused.
 	perRefusal, perAnswer = 0.5, 0.04
-	// Until a calm node has shown otherwise, a request's work is the app's and at most firstBesideApp.
+	// A request that does not queue is guessed to take firstBesideApp outside the app.
 	firstBesideApp = 20 * time.Millisecond
 	// The usual work falls over quickRounds, and rises over slowRounds.
 	quickRounds, slowRounds = 4, 128
@@ -78,6 +78,8 @@ type limit struct {
 	// without that, and inflation is the rest. It counts as delay only while there is other evidence of a queue, since
 	// it may as well come from a further quorum or a slow server that the app calls.
 	usualWork, inflation time.Duration
+	// unqueuedWork is a guess at the usual work from the app's time. It is zero once a node has had CPU to spare.
+	unqueuedWork time.Duration
 	// Until explainedUntil, an outage's backlog or a rise in demand explains the inflation.
 	explainedUntil time.Duration
 	// Until strictUntil, clients that have left or were refused are such evidence.
@@ -201,14 +203,23 @@ func (l *limit) learnUsualWork(work time.Duration, isCalm bool) {
 	isSmallest := l.round.inFlight <= fewRequests*l.round.answers || l.rate < l.leastRate && !l.round.isUnderPressure
 	mayRise := l.round.began >= l.explainedUntil
 	switch {
-	case l.usualWork == 0 && l.round.isUnderPressure: // The first answers have queued already, as in a crowd's wake.
-		l.usualWork = min(work, l.round.app/time.Duration(l.round.answers)+firstBesideApp)
 	case l.usualWork == 0:
-		l.usualWork = work
+		l.usualWork, l.unqueuedWork = work, l.round.app/time.Duration(l.round.answers)+firstBesideApp
 	case work < l.usualWork, isSmallest && !isCalm && mayRise: // No smaller window would shorten it.
 		l.usualWork += (work - l.usualWork) / quickRounds
 	case isCalm && mayRise:
 		l.usualWork += (work - l.usualWork) / slowRounds
+	}
+	if !l.round.isUnderPressure {
+		l.unqueuedWork = 0
+	}
+}
+
+// noteBehind says that answers keep coming more slowly than requests. If the node has been short of CPU since the first
+// of them, as in a crowd's wake, the usual work was learnt from answers that had queued.
+func (l *limit) noteBehind() {
+	if l.unqueuedWork > 0 {
+		l.usualWork, l.unqueuedWork = min(l.usualWork, l.unqueuedWork), 0
 	}
 }
 

@@ -1,6 +1,6 @@
 package window
 
-// These are the other tests' runs that miss with some seed of the first 24.
+// These are runs of the other tests' models that miss.
 
 import (
 	"testing"
@@ -16,8 +16,14 @@ func TestASlowAppsOverloadCostsLittleThoughItsClientsLeave(t *testing.T) {
 }
 
 func TestASlowAppThatWakesIntoAnOverloadDoesUsefulWork(t *testing.T) {
-	if !testkit.KnownBug(t, "is useful 3 s after a start") {
-		wakeIntoOverload(t, services["a slow lock"], 0, time.Second)
+	if !testkit.KnownBug(t, "is useful after") {
+		wakeIntoOverload(t, services["a slow lock"], 0, time.Second, 16*time.Second)
+	}
+}
+
+func TestAWakeIntoThreeTimesTheCapacityDoesNotCollapse(t *testing.T) {
+	if !testkit.KnownBug(t, "is useful after") {
+		wakeIntoOverload(t, services["short of CPU"], 0, time.Second, 6*time.Second)
 	}
 }
 

@@ -70,8 +70,6 @@ type model struct {
 
 	// There is no primary until upAt. The processor is busy until idleAt, and its host withholds it for stall in 100 ms.
 	upAt, idleAt, stall time.Duration
-	// Until noticedAt, gateways take the primary to be working.
-	noticedAt time.Duration
 	// isCrowded has the node report a shortage of CPU that others cause.
 	isCrowded bool
 	busy      int
@@ -148,7 +146,7 @@ func (m *model) try(j *job) {
 			m.refuse(a)
 		}
 	}
-	if m.noticedAt <= m.Now && m.Now < m.upAt && w.IsPilingUp(m.Now) {
+	if m.Now < m.upAt && w.IsPilingUp(m.Now) {
 		w.ExpectBacklog(m.Now)
 	}
 	if w.Enter(m.Now, a.request, j.client) {
@@ -288,12 +286,6 @@ func (m *model) reply(a *attempt, fate Fate) {
 func (m *model) failOver(outage time.Duration) {
 	m.upAt = m.Now + outage
 	m.At(m.upAt, func() { m.lane.ExpectBacklog(m.Now) })
-}
-
-// wake is a failover of which gateways learn only from the first refusal of a request that has waited for the app.
-func (m *model) wake(start time.Duration) {
-	m.noticedAt = m.Now + 500*ms
-	m.failOver(start)
 }
 
 // usefulShare returns the share of the capacity that went to answers for which a client was waiting.

@@ -50,8 +50,6 @@ const (
 	longestExplained = 10 * time.Second
 	// The answers of a service's first seconds, until knownAfter, do not show that it is quick.
 	knownAfter = 2 * time.Second
-	// crowdAtWake requests may be on their way to a service that has answered none lately.
-	crowdAtWake = 2 * manyRequests
 	// A window is lifted once it has not been needed for calmAfter, or nothing has shown an overload for silentAfter.
 	calmAfter, silentAfter = time.Second, 5 * time.Second
 )
@@ -234,6 +232,9 @@ func (w *Window) Leave(now time.Duration, r *Request, o Outcome) {
 	}
 	// A host that others keep busy delays requests too, but side by side, and no window would help.
 	o.IsUnderPressure = o.IsUnderPressure && (w.isOn || w.demand.IsBehind() || w.demand.IsSurging())
+	if w.demand.IsBehind() {
+		w.limit.noteBehind()
+	}
 	w.limit.isSurging = w.demand.IsSurging()
 	if w.limit.note(now, o, w.counted, !w.isOn) && (w.isOn || w.inFlight >= w.limit.leastToHold(now)) {
 		w.turnOn(now)
@@ -329,17 +330,13 @@ func (w *Window) advance(now time.Duration) {
 func (w *Window) Lift() { w.isOn, w.leavers = false, nil }
 
 // IsPilingUp reports whether much work is in flight, and a service that was answering promptly has just stopped.
-// So it is if a crowd has come to one at rest. One that is known to take longer is left out, since each trip that a
-// window adds would cost it much.
+// One that takes longer is left out, since each trip that a window adds would cost it much.
 func (w *Window) IsPilingUp(now time.Duration) bool {
 	silence := now - w.limit.answeredAt
 	isKnownToBeQuick := w.limit.answeredAt >= knownAfter && w.limit.ownTime < longDelay
 	isMuchWork := w.inFlight >= manyRequests/8 && time.Duration(w.inFlight)*w.limit.usualWork >= longDelay
 	hasJustStopped := longDelay < silence && silence < silentAfter
-	isOutage := (w.inFlight >= manyRequests || isMuchWork) && isKnownToBeQuick && hasJustStopped
-	wasAtRest := w.limit.answeredAt == 0 || silence >= silentAfter
-	isWake := w.inFlight >= crowdAtWake && wasAtRest && w.limit.ownTime < longDelay
-	return !w.isOn && (isOutage || isWake)
+	return !w.isOn && (w.inFlight >= manyRequests || isMuchWork) && isKnownToBeQuick && hasJustStopped
 }
 
 // ExpectBacklog turns the window on, so that the requests of an outage do not all reach the next primary at once.
