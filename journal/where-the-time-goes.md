@@ -172,3 +172,9 @@ The bare container's writes show no excess, since their floor includes a voter's
 4. **The mean at `linearizable` could meet its target on network time alone,** which is 0.46×. Its excess is 14 ms, of which 11 are waits for a quorum beyond the floor.
 5. **The planner still went by way of New York at `linearizable`,** for 41 s, and after the power loss at `session` it gave up Seoul's copy and then built another there.
 6. **The clients' own host can void a day.** It withheld 55% at Europe's peak, and the reads' median excess rose from 3 to 15 ms, though the primary was half idle.
+
+## After the work on failovers
+
+**The question for separate machines.** An absent copy is now waited for, and a strained heir hands back ([how](after-a-failover.md)). The simulation could not show that this lowers the score, and one machine cannot hold five copies of 8 GiB.
+What does the day score now, at `session`, at `linearizable`, and with leases, which have not been played since 0.3.0? And do the swings and the flash crowd meet their targets at full size?
+Each needs the main job's twelve machines and one for its clients. The three run side by side, so that they and the bare container share an hour.
