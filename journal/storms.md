@@ -175,3 +175,15 @@ The storm is shorter, so that p99 is of some 200 requests in place of 1,000. The
 ## Falling asleep in turn
 
 The worst wait came when [the whole storm fell asleep at once](bugs/a-storm-fell-asleep-at-once.md).
+
+`-storm-nodes 3 -storm-services 160 -storm-rate 100 -storm-seeds 1 -storm-phases wake -cores 1`, with that change alone and the old program in turn. They had five cores of a machine at a load average of 100 to 200, so the figures are noisy.
+
+| Three runs of 80 wakes, in ms | At once | In turn |
+|---|---|---|
+| The others' worst wait until the crowd sleeps again | 510, 342, 179 | 107, 124, 84 |
+| Their p99 in that time | 206, 117, 80 | 58, 45, 46 |
+| Their p99 during the wakes rises, times | 1.8, 3.5, 2.1 | **3.2, 3.4, 4.6** |
+| The wakes' median | 364, 481, 446 | **553, 485, 546** |
+
+The last two rows are worse, though no app falls asleep in the time that they cover. That p99 is of 110 to 190 requests, so it is about the second worst. **Its target of 2× is still missed.**
+A wake of a dozer takes 25 to 38 ms of the nodes' CPU, and the pacer keeps at least one under way on a node of one core, so the others share a full processor for that second. Nothing was changed for that, and the full size was not run again.
