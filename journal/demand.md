@@ -146,7 +146,7 @@ With `-seeds 24`, six of the window's model tests missed, and the lane's with 3 
 
 | The miss | At fault | Now |
 |---|---|---|
-| A failover to a cold primary ends in refusals | The product | [Fixed](bugs/a-shrinking-backlog-was-refused.md) |
+| A failover to a cold primary ends in refusals | The product | [Fixed in the model](bugs/a-shrinking-backlog-was-refused.md) |
 | A lock's p99 is over a second | The product | [Fixed](bugs/a-lanes-limit-missed-both-ways.md) |
 | A wake into 3× does nothing useful | The product | [It recovers, but only after up to 12 s](bugs/a-wake-into-an-overload-collapsed.md). |
 | Requests stay in flight | The model, which left its processor stalled by up to 89% as it waited for them | It ends the stall. |

@@ -155,6 +155,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **Only keyed writes are counted exactly once in demand.** Other requests are estimated from those. Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and again after each move.
+- **In a storm of wakes, the other services' p99 rises 3 to 5 times,** against a target of 2 ([the runs](storms.md#falling-asleep-in-turn)).
 - **In the model, a wake into 3× does nothing useful for up to 12 s.** To try: [turn the window on during a wake, but not an election](bugs/a-wake-into-an-overload-collapsed.md).
 - **Four of the window's model tests miss with some seeds, and five deserters get a visitor refused.** [Each has an expected failure](demand.md#the-misses-traced). To try for the slow app: tell the lane of requests whose clients left while they were in the app.
 - A node that has handed over as it stops often logs `stopping without a handover`, because success ends the context first.
