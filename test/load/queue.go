@@ -122,20 +122,22 @@ func (o *outcome) observeAccepted(q *request) {
 }
 
 // DrainQueue makes no new queued writes until none waits, while the rest of the load goes on.
-// Delivery yields to that load, so it may take any time, but the queue must keep shrinking.
+// Delivery yields to that load, so it may take any time, but the queue must keep shrinking from the last 202 on.
+// Clients that were already retrying a write can get one for as long as their patience lasts.
 func (r *Run) DrainQueue() (err error) {
 	r.draining.Store(true)
 	defer r.draining.Store(false)
-	for least := math.MaxInt; least > 0 && err == nil; {
+	for least, accepted := math.MaxInt, 0; least > 0 && err == nil; {
 		err = r.insist(func() error {
+			acceptedNow := r.Accepted()
 			queue, err := r.config.Queue()
 			if err != nil {
 				return err
 			}
-			if queue.Waiting >= least {
+			if queue.Waiting >= least && acceptedNow == accepted {
 				return fmt.Errorf("the queue has stopped shrinking, and %d still wait", queue.Waiting)
 			}
-			least = queue.Waiting
+			least, accepted = queue.Waiting, acceptedNow
 			return nil
 		})
 	}
