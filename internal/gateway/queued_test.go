@@ -255,6 +255,28 @@ func TestDeliveriesAndRecallsNeverGoToAReader(t *testing.T) {
 	})
 }
 
+func TestDeliveriesYieldButGoOnWhileLiveWritesAreRefused(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := queueingWorld(t, new(fakeQueue))
+		w.set("a", primaryAt("a", 1))
+		deliver := func() time.Duration {
+			req := &exchange.Request{Service: w.svc.ID, Write: true, Queued: true, Key: "a", Header: http.Header{}}
+			return testkit.Must(w.DeliverQueued(t.Context(), req, time.Second))
+		}
+		writes := &w.stateOf(w.svc.ID).writes
+		writes.mu.Lock()
+		writes.noteRefusal()
+		writes.mu.Unlock()
+		if waited := deliver(); waited != yieldingWait {
+			t.Errorf("just after a refusal, the holder is told of a wait of %v", waited)
+		}
+		time.Sleep(yieldFor)
+		if waited := deliver(); waited != 0 {
+			t.Errorf("long after a refusal, the holder is told of a wait of %v", waited)
+		}
+	})
+}
+
 func TestAQueuedBodyHasItsOwnLimit(t *testing.T) {
 	w := queueingWorld(t, new(fakeQueue))
 	w.set("a", primaryAt("a", 1))

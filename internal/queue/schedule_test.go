@@ -9,6 +9,11 @@ import (
 
 // Live requests keep a standing queue at the primary, which never refuses any.
 func TestWritesDoNotExpireForYieldingToLiveRequests(t *testing.T) {
+	yieldToLiveRequests(t, 200*time.Millisecond)
+	yieldToLiveRequests(t, time.Second) // as a gateway reports while it refuses live writes
+}
+
+func yieldToLiveRequests(t *testing.T, reportedWait time.Duration) {
 	const lifetime, standingWait, perWait = 10 * time.Minute, 200 * time.Millisecond, 10
 	s, holders := newSchedule("a"), []id.Node{"a"}
 	var mostYielded time.Duration
@@ -24,7 +29,7 @@ func TestWritesDoNotExpireForYieldingToLiveRequests(t *testing.T) {
 		}
 		for _, e := range sent {
 			e.gone = true
-			s.finished(e, now, now+standingWait, standingWait, false)
+			s.finished(e, now, now+standingWait, reportedWait, false)
 		}
 	}
 	if mostYielded < time.Minute || mostYielded > lifetime/4 {

@@ -865,3 +865,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A backlog was refused just as it began to shrink](a-shrinking-backlog-was-refused.md)
 - [A lane's limit was too high for a lock, and too low for a lagging app](a-lanes-limit-missed-both-ways.md)
 - [Services that woke together were all stopped at once](a-storm-fell-asleep-at-once.md)
+- [An overload stopped all deliveries of queued writes](an-overload-stopped-all-deliveries.md)
