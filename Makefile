@@ -98,7 +98,7 @@ unit threads e2e upgrade compare promises-short: can-test
 # The releases before the last, whose data must still open.
 OLDER := 5eba9b2 ee1446f eb61d048 60fc4d91
 
-## promises: the black-box check of test/promises/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
+## promises: the black-box check of test/promises/promises.md, with JOBS clusters side by side (some hours in series; SCENARIOS chooses some)
 JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 promises: can-run build $(CURDIR)/build/driftwell-$(RELEASED)
 	test/promises/run -jobs $(JOBS) -old build/driftwell-$(RELEASED) bin/driftwell $(SCENARIOS)

@@ -291,3 +291,42 @@ That a key is never unknown after its first answer was a claim of one scenario's
 
 **The simulation of noisy hosts had stopped demanding a gain.** When [flights became rarer](fleeing.md), its bound of half as many starved writes was dropped, and all the others allowed equality.
 Nodes that measure now have 0.71 of the starved writes and 0.87 of the p99, and the test demands 0.75 and 0.9.
+
+## The check of 0.5.0
+
+Somebody who wrote none of the product compared the manual with [the list](../test/promises/promises.md), added P300 to P315, and widened six others.
+
+**`make promises JOBS=5` ran whole at 3d7cef47,** with new seeds. Of its 182 scenarios 181 held, with 2,436,982 attempts, 375,518 saved writes and 945 faults. No write was lost or doubled, and no read was wrong.
+It took 69 minutes on ten cores, which up to four more clusters shared. So its waits say nothing, and `seconds.txt` gives only an order.
+
+`overload` (seed 986769) broke P57: it served 518 writes where half of 1,153 are demanded. That bound takes a write to cost only the app's pause of 20 ms, but those cores were so full that a write took 111 ms before the flood began.
+The same program served 561 of 894 on three less busy cores, and 04b2055a served 593 of 852 on idle ones. That points to the host, and does not prove it: the app's own time was not recorded.
+No bound has changed. The scenario is now played last, when the others are ending.
+
+Nineteen scenarios are new. The table counts their runs on 3d7cef47 and later commits up to 04b2055a, each with a new seed. The 27 that held made 800,661 attempts, with 98,956 saved writes and 314 faults.
+
+| Scenario | Held | What it met |
+|---|---|---|
+| `storm-layer`, `storm-layer-split`, `layer-to-state` | 2, 1, 2 | A store that is wholly or partly outside `state`, and power losses during the deploys that move it there |
+| `storm-outside`, `storm-outside-log` | 2, 1 | 3,308 to 5,185 calls in a run, a third of them by DNS |
+| `storm-prompt-live`, `storm-prompt-snapshot` | 1, 1 | At least 22 and 282 commits that did not wait for the running writes |
+| `storm-auto` | 2 | 1,991 and 1,240 reads of the log that copies served, and logins that were only in memory |
+| `storm-post` | 2 | Thirteen kinds of write in the form of GraphQL or JSON-RPC, each sent twice |
+| `cache-copy`, `slow-copy` | 2, 1 | 1,446 and 1,637 reads from a cache. No metric shows whether `slow-copy` met a hedge. |
+| `dozing` | 2 | Seven dozes in each, of an app that answers from memory |
+| `clean-stops`, `clean-stops-f2` | 1, 1 | Old disks from a clean stop, with and without a reboot |
+| `shedding`, `node-moves` | 2, 1 | A power loss during the move. A second run of `node-moves` was stopped for lack of time. |
+| `strained` | 1 | Two earlier runs were inconclusive, on cores that were over 65% busy, where no neighbour offers to cover. |
+| `request-record` | 1 | An earlier run found that [a deleted service's requests stayed](bugs/a-deleted-services-requests-stayed.md). |
+| `storm-migrations` | 1 | An earlier run found that [a job made a bad release last for a minute](bugs/a-job-made-a-bad-release-last-a-minute.md). |
+
+Six runs of drafts failed by their own mistakes:
+
+- `storm-layer` ran as a tenant, and its app used `sendfile` between two files, which tenants are denied. `storm-layer-split` is now the tenant's.
+- `storm-layer-split` looked for an export's layer under `app`, and not `_app`. The manual had not said which, and now does.
+- `storm-outside` did not give the nodes its name server. So lookups timed out, writes were still open at the bound, and it read the outside's log before those had run.
+- `shedding` had one service, and one that is nearly all of its node's CPU is never shed. That holds even if the trouble is the disk, as the manual says. It now has a busy neighbour.
+- `request-record` once confined its control to sites that keep no path, and once expected a name to pass to another tenant, which it never does.
+
+**Not run:** `make promises-scale`, and any of the new scenarios on a program with a planted bug. Their rules do find the breaches that are planted in each record, but their claims have no such test.
+No scenario sheds for CPU or memory, fails a release that has called out, or interrupts a start that has taken its save into memory. Go tests cover those.

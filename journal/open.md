@@ -318,5 +318,9 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 
 ## The last check of the promises
 
-`make promises JOBS=14` at 0720f22d was stopped after nine minutes. Of the scenarios that ended, 111 held and three did not. Eleven were interrupted, and the rest never began.
-[All three were faults of the scenarios](bugs/three-scenarios-were-wrong.md).
+At 3d7cef47, 181 of the 182 scenarios held in one run, and `overload` served too few writes on starved cores. Each of nineteen new ones has held at least once since.
+[The journal](independent-check.md#the-check-of-050) has the runs, the two bugs that they found, and what was not run. These are left:
+
+- A service that is nearly all of its node's CPU is not shed even for a full disk. It leaves only when that disk refuses writes.
+- If the service has a sidecar that stays up, a release that exits and was not rehearsed keeps it down until `limits.start_timeout`.
+- When all nodes are stopped together under load, one can wait 30 s for its requests.
