@@ -294,7 +294,7 @@ Nodes that measure now have 0.71 of the starved writes and 0.87 of the p99, and 
 
 ## The check of 0.5.0
 
-Somebody who wrote none of the product compared the manual with [the list](../test/promises/promises.md), added P300 to P315, and widened six others.
+Somebody who wrote none of the product compared the manual with [the list](../test/promises/promises.md), added P300 to P315, and widened five others.
 
 **`make promises JOBS=5` ran whole at 3d7cef47,** with new seeds. Of its 182 scenarios 181 held, with 2,436,982 attempts, 375,518 saved writes and 945 faults. No write was lost or doubled, and no read was wrong.
 It took 69 minutes on ten cores, which up to four more clusters shared. So its waits say nothing, and `seconds.txt` gives only an order.
