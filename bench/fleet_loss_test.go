@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	// A node counts as lost from its last answer before a silence this long.
 	lostAfter  = 300 * time.Millisecond
 	lossWindow = 20 * time.Second
+	// probeRate is the requests a second that a lost site's neighbours get, all together.
+	probeRate = 200
 )
 
 // fleetFaults may return before the fault has struck.
@@ -52,14 +55,20 @@ func (faultsByHand) restart(node id.Node)  { Progressf("NOW: kill %s, and start 
 
 var roleSeries = regexp.MustCompile(`^driftwell_member_role\{role="(\w+)",service="(.+)"\}$`)
 
-// tenantsOn returns those with a member on a node, and how many of them, first, have their primary there.
-func (f *fleet) tenantsOn(node id.Node) (tenants []fleetTenant, primaries int) {
+// rolesIn returns the role of each of a node's members, by its service.
+func rolesIn(metrics rig.Metrics) map[string]string {
 	roles := map[string]string{}
-	for series := range f.Metrics(string(node)) {
+	for series := range metrics {
 		if match := roleSeries.FindStringSubmatch(series); match != nil {
 			roles[match[2]] = match[1]
 		}
 	}
+	return roles
+}
+
+// tenantsOn returns those with a member on a node, and how many of them, first, have their primary there.
+func (f *fleet) tenantsOn(node id.Node) (tenants []fleetTenant, primaries int) {
+	roles := rolesIn(f.Metrics(string(node)))
 	for _, leads := range []bool{true, false} {
 		primaries = len(tenants)
 		for _, tenant := range f.tenants {
@@ -69,6 +78,52 @@ func (f *fleet) tenantsOn(node id.Node) (tenants []fleetTenant, primaries int) {
 		}
 	}
 	return tenants, primaries
+}
+
+// neighbours returns a tenant for each node that has a copy of one of the struck: one that it leads, and that is not struck.
+func (f *fleet) neighbours(struck []fleetTenant) (neighbours []fleetTenant) {
+	for i, metrics := range f.scrape() {
+		roles := rolesIn(metrics)
+		heir := slices.ContainsFunc(struck, func(t fleetTenant) bool { return roles[t.name] != "" && roles[t.name] != "witness" })
+		spared := slices.IndexFunc(f.tenants, func(t fleetTenant) bool { return roles[t.name] == "primary" && !slices.Contains(struck, t) })
+		if heir && spared >= 0 {
+			neighbours = append(neighbours, fleetTenant{f.tenants[spared].name, f.nodes[i]})
+		}
+	}
+	return neighbours
+}
+
+// probe asks the tenants in turn at their homes, open loop. stop gives the waits of the requests that began in any period.
+func (f *fleet) probe(tenants []fleetTenant) (stop func() (between func(from, to time.Time) check.Spread)) {
+	type request struct {
+		began time.Time
+		wait  time.Duration
+	}
+	var (
+		running  sync.WaitGroup
+		requests []*request
+	)
+	arriving, cancel := context.WithCancel(f.b.Context())
+	running.Go(func() {
+		for tick := time.Tick(time.Second / probeRate); arriving.Err() == nil && len(tenants) > 0; <-tick {
+			tenant, r := tenants[len(requests)%len(tenants)], &request{began: time.Now()}
+			requests = append(requests, r)
+			running.Go(func() { r.wait = tenant.ask(f.b.Context(), tenant.home, rand.Float64() < writers) })
+		}
+	})
+	return func() func(from, to time.Time) check.Spread {
+		cancel()
+		running.Wait()
+		return func(from, to time.Time) check.Spread {
+			var waits []time.Duration
+			for _, r := range requests {
+				if r.began.After(from) && r.began.Before(to) {
+					waits = append(waits, r.wait)
+				}
+			}
+			return check.NewSpread(waits)
+		}
+	}
 }
 
 // others returns the nodes that are not at the reference sites, and so have their sites to themselves.
@@ -154,7 +209,8 @@ func (f *fleet) loseSites() {
 func (f *fleet) loseSite(name string, victim admin.NodeStatus) {
 	tenants, primaries := f.tenantsOn(victim.Name)
 	f.nodes = slices.DeleteFunc(f.nodes, func(n admin.NodeStatus) bool { return n.Name == victim.Name })
-	stopCrowd := f.crowd()
+	neighbours := f.neighbours(tenants)
+	stopCrowd, stopProbe := f.crowd(), f.probe(neighbours)
 	var checked []*rig.Load
 	for _, tenant := range tenants[:min(checkedServices, primaries)] {
 		var gateways []load.Gateway
@@ -164,7 +220,7 @@ func (f *fleet) loseSite(name string, victim admin.NodeStatus) {
 		service := &rig.Service{Cluster: f.Cluster, Name: tenant.name, Spec: rig.Quaystall()}
 		checked = append(checked, service.Load(Clients(load.Config{Gateways: gateways, Rate: checkedRate})))
 	}
-	Hold(f.b, lossWindow/2)
+	Hold(f.b, lossWindow)
 
 	var striking, writing sync.WaitGroup
 	striking.Go(func() { f.faults.loseSite(victim.Site) })
@@ -184,6 +240,11 @@ func (f *fleet) loseSite(name string, victim admin.NodeStatus) {
 	f.table.AtMost(name+": all its services take writes", "%.0f ms", finiteMillis(slices.Max(resumed)), 5000)
 
 	Hold(f.b, lossWindow)
+	between := stopProbe()
+	before, after := between(lost.Add(-lossWindow/2), lost), between(lost, lost.Add(lossWindow/2))
+	f.table.Notef(fmt.Sprintf("%s: %d neighbours, for %v before and after", name, len(neighbours), lossWindow/2), "median %.0f and %.0f ms, p99 %.0f and %.0f ms",
+		finiteMillis(before.P50), finiteMillis(after.P50), finiteMillis(before.P99), finiteMillis(after.P99))
+	f.table.AtMost(name+": the neighbours' p99, against before", "%.1f×", finiteMillis(after.P99)/finiteMillis(before.P99), 2)
 	f.noteCrowd(name+": the tenants meanwhile", stopCrowd())
 	for _, clients := range checked {
 		clients.Check(check.Options{})

@@ -153,6 +153,26 @@ func (f *fleet) deployUpTo(services int) {
 	}
 }
 
+// adoptUpTo finds the tenants that are there already. Each is at home where its primary now is.
+func (f *fleet) adoptUpTo(services int) {
+	homes := map[string]admin.NodeStatus{}
+	for i, metrics := range f.scrape() {
+		for service, role := range rolesIn(metrics) {
+			if _, found := homes[service]; !found || role == "primary" {
+				homes[service] = f.nodes[i]
+			}
+		}
+	}
+	for i := len(f.tenants); i < services; i++ {
+		name := fmt.Sprint("tenant-", i)
+		home, found := homes[name]
+		if !found {
+			f.b.Fatalf("no node has %s", name)
+		}
+		f.tenants = append(f.tenants, fleetTenant{name, home})
+	}
+}
+
 // forEach returns how long work took for each tenant.
 func (f *fleet) forEach(tenants []fleetTenant, atOnce int, what string, work func(*fleetTenant) error) check.Spread {
 	var (

@@ -26,6 +26,7 @@ var (
 	// tenantSleep is far below the default, so that the benchmark need not wait for that.
 	tenantSleep = flag.Duration("fleet-sleep", 15*time.Second, "the services' sleep; below 10s no app dozes")
 	fleetPhases = flag.String("fleet-phases", "wake,day,hostile,loss,restart", "what to measure besides the idle fleet")
+	fleetAgain  = flag.Bool("fleet-again", false, "use the tenants that an earlier run left on the -cluster, and do not measure the idle fleet")
 )
 
 const (
@@ -100,13 +101,20 @@ func newFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) *fleet {
 
 func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
 	f := newFleet(b, c, faults)
-	empty := f.measureIdle("no services", idleCost{})
+	var empty idleCost
+	if !*fleetAgain {
+		empty = f.measureIdle("no services", idleCost{})
+	}
 	var alone map[string]float64
 	if phase("day") {
 		alone = f.playDay("alone")
 	}
 	var fewer idleCost
 	for _, services := range numbers(b, *fleetServices) {
+		if *fleetAgain {
+			f.adoptUpTo(services)
+			continue
+		}
 		f.deployUpTo(services)
 		name := fmt.Sprint(services, " services")
 		cost := f.measureIdle(name, empty)
@@ -126,7 +134,9 @@ func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
 			f.compareDay("beside a hostile tenant too", alone)
 			stop()
 		}
-		f.measureIdle("after the load", empty)
+		if !*fleetAgain {
+			f.measureIdle("after the load", empty)
+		}
 	}
 	if phase("restart") {
 		f.measureRestart()

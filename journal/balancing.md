@@ -163,3 +163,7 @@ These are seeds 1 and 2, under reserving.
 - **`seekRoom` and `wouldStarve` stay,** though the plan was to delete them. The first is the only repair for a full primary that is manual, pinned, dominant or resting. The second is the only check on a dominant service's target.
 - **A founder is chosen without the size of its import.** A deploy that does not fit is refused, and is not tried elsewhere.
 - A move reserves only at its target. If a primary changes site, its backup's inheritance changes too: that is priced, but not reserved.
+
+## On 32 machines
+
+**The question for separate machines.** With the balancer and cheaper commits, do 256 markets on 32 machines of two cores take ten times one primary's writes? If not, what is the limit?

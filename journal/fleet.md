@@ -141,3 +141,8 @@ None of those was timed by itself. A deploy still costs the 70 nodes 630 ms of C
 **A container's start** ran the initialization of the whole program first, because it begins as a copy of it. `GODEBUG=inittrace=1` showed 11 ms until libcontainer was ready, and about 30 more after that, for JSON schemas
 and etcd's metrics. Package `entrance` now takes over at the earlier point. A cold wake then took 68 ms on twelve nodes with no delay between them. The 106 ms from before had delays, so the two do not compare.
 The rest is flat. Of the nodes' CPU in a hundred wakes at once, making the container is 19%, and probing its port 6%.
+
+## A machine for each node
+
+**The question for separate machines.** With dozing, spread backups and the balancer, do 5,000 services on 70 sites with delays meet the fleet's targets?
+Thirty-two cores [hold only 700](seventy-sites.md), and the earlier losses were bound by nodes that shared a machine. So each node gets its own.
