@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -34,6 +35,7 @@ var (
 	marketSkew   = flag.Float64("market-skew", 0.6, "a market's demand is its rank to the power of minus this")
 	marketSettle = flag.Duration("market-settle", 0, "how much longer the load runs first, so that nodes can shed markets")
 	marketSteps  = flag.String("market-machines", "4", "the numbers of nodes to spread the markets over, in turn")
+	marketCrowds = flag.String("market-clients", "128", "the numbers of clients for each node, in turn; the first settles the load, and the best rate counts")
 )
 
 // marketPatience outlasts the queue for a founding, and a failover of thousands at once.
@@ -45,8 +47,9 @@ var marketClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 
 type market struct {
 	key  string
 	home admin.NodeStatus
-	// sent counts the bookings asked for. highest and sum are of the tickets that were given.
-	sent, highest, sum atomic.Int64
+	// sent counts the bookings asked for, and highest is of the tickets that were given.
+	sent, highest atomic.Int64
+	tickets       sync.Map
 }
 
 // harbour is a service whose instances are markets.
@@ -54,8 +57,11 @@ type harbour struct {
 	*fleet
 	spec    rig.Spec
 	markets []*market
-	retries atomic.Int64
+	// unknown counts the bookings of a load that ended in doubt, or got no answer.
+	retries, unknown atomic.Int64
 }
+
+var errUnknown = errors.New("it may or may not have run")
 
 func newMarketFleet(b *testing.B) *fleet {
 	if *clusterConfig != "" {
@@ -104,6 +110,9 @@ func (h *harbour) call(m *market, method, path, body string, answer any) (err er
 		}
 		h.retries.Add(1)
 	}
+	if err != nil && ctx.Err() != nil {
+		err = errors.Join(errUnknown, err)
+	}
 	if err != nil {
 		return fmt.Errorf("%s %s of %s: %w", method, path, m.key, err)
 	}
@@ -119,6 +128,8 @@ func attemptMarket(request *http.Request, answer any) (again bool, _ error) {
 	data, err := io.ReadAll(response.Body)
 	if err != nil {
 		return true, err
+	} else if response.StatusCode == http.StatusConflict && strings.Contains(string(data), `"in-doubt"`) {
+		return false, fmt.Errorf("%w: %s", errUnknown, data)
 	} else if response.StatusCode >= http.StatusMultipleChoices {
 		return response.StatusCode > http.StatusInternalServerError, fmt.Errorf("%s: %s", response.Status, data)
 	}
@@ -136,14 +147,16 @@ func (h *harbour) book(m *market) error {
 	if sent := m.sent.Load(); booking.Ticket <= before || booking.Ticket > sent {
 		return fmt.Errorf("%s gave ticket %d after %d, with %d asked for", m.key, booking.Ticket, before, sent)
 	}
-	m.sum.Add(booking.Ticket)
+	if _, given := m.tickets.Swap(booking.Ticket, nil); given {
+		return fmt.Errorf("%s gave ticket %d twice", m.key, booking.Ticket)
+	}
 	for before < booking.Ticket && !m.highest.CompareAndSwap(before, booking.Ticket) {
 		before = m.highest.Load()
 	}
 	return nil
 }
 
-// audit fails unless a market that is at rest has exactly its own bookings.
+// audit fails unless a market that is at rest has every booking that it gave a ticket, and none that was not asked for.
 func (h *harbour) audit(m *market) error {
 	var stall struct {
 		Bookings int64
@@ -152,8 +165,9 @@ func (h *harbour) audit(m *market) error {
 	if err := h.call(m, http.MethodGet, "/stalls/1", "", &stall); err != nil {
 		return err
 	}
-	if n := m.sent.Load(); stall.Bookings != n || m.sum.Load() != n*(n+1)/2 || stall.Latest[0].Customer != m.key {
-		return fmt.Errorf("%s has %+v after %d bookings, whose tickets add up to %d", m.key, stall, n, m.sum.Load())
+	// No ticket was given twice, so if all bookings got one, these bounds meet.
+	if least, most := m.highest.Load(), m.sent.Load(); stall.Bookings < least || stall.Bookings > most || stall.Latest[0].Customer != m.key {
+		return fmt.Errorf("%s has %+v after ticket %d, with %d asked for", m.key, stall, least, most)
 	}
 	return nil
 }
@@ -200,7 +214,7 @@ func (h *harbour) each(markets []*market, atOnce int, work func(*market) error) 
 
 // BenchmarkMarkets compares the highest write rate of many markets with that of one ordinary service.
 func BenchmarkMarkets(b *testing.B) {
-	const clientsPerNode, clientsOfOne = 128, 256
+	const clientsOfOne = 256
 	f := newMarketFleet(b)
 	defer CollectRarely()()
 	sitesOf := func(nodes int) (sites []string) {
@@ -218,7 +232,11 @@ func BenchmarkMarkets(b *testing.B) {
 	var rates []float64
 	for _, nodes := range steps {
 		settings := rig.Spec{"name": fmt.Sprint("markets-", nodes), "sites": sitesOf(nodes)}
-		many := f.newHarbour(settings, *marketCount, f.nodes[:nodes]).saturate(clientsPerNode * nodes)
+		var crowds []int
+		for _, each := range numbers(b, *marketCrowds) {
+			crowds = append(crowds, each*nodes)
+		}
+		many := f.newHarbour(settings, *marketCount, f.nodes[:nodes]).saturate(crowds...)
 		name := fmt.Sprintf("%d markets on %d nodes", *marketCount, nodes)
 		f.table.Notef(name, "%v", many)
 		if rates = append(rates, many.perSecond); nodes != steps[0] {
@@ -229,21 +247,31 @@ func BenchmarkMarkets(b *testing.B) {
 	f.table.AtLeast("the most nodes, against one primary", "%.1f×", rates[len(rates)-1]/one.perSecond, 10)
 }
 
-// saturate measures the highest rate of bookings. It then audits the markets, and deletes the service.
-func (h *harbour) saturate(clients int) round {
+// saturate measures the highest rate of bookings by any of those numbers of clients. It then audits the markets, and deletes the service.
+func (h *harbour) saturate(crowds ...int) (best round) {
 	h.each(h.markets, len(h.nodes), h.book)
 	length := Length(20 * time.Second)
-	h.load(clients, length/2)
-	if len(h.markets) > 1 {
-		h.load(clients, *marketSettle)
+	measure := func(what string, clients int, length time.Duration) round {
+		r := h.measure(func() []time.Duration { return h.load(clients, length) })
+		Progressf("%s, %d clients: %v", what, clients, r)
+		return r
 	}
-	result := h.measure(func() []time.Duration { return h.load(clients, length) })
+	measure("warming", crowds[0], length/2)
+	for end := time.Now().Add(*marketSettle); len(h.markets) > 1 && time.Now().Before(end); {
+		measure("settling", crowds[0], min(length, *marketSettle))
+	}
+	for _, clients := range crowds {
+		if r := measure("measuring", clients, length); r.perSecond > best.perSecond {
+			best = r
+		}
+	}
 	if len(h.markets) > 1 {
 		Progressf("primaries %s\n%s", h.primaries(), h.Run("nodes"))
 	}
 	h.each(h.markets, len(h.nodes), h.audit)
+	h.table.AtMost(h.spec["name"].(string)+": bookings in doubt or unanswered", "%.0f", float64(h.unknown.Load()), 0)
 	h.Run("delete", h.spec["name"].(string), "--yes")
-	return result
+	return best
 }
 
 // load draws a market for each booking, so a slow one holds all the clients up, and keeps its share of the demand.
@@ -260,7 +288,12 @@ func (h *harbour) load(clients int, length time.Duration) []time.Duration {
 		running.Go(func() {
 			for began := time.Now(); began.Before(end); began = time.Now() {
 				rank, _ := slices.BinarySearch(upTo, all*mathrand.Float64())
-				if err := h.book(h.markets[rank]); err != nil {
+				if err := h.book(h.markets[rank]); errors.Is(err, errUnknown) {
+					if h.unknown.Add(1) == 1 {
+						h.b.Error(err) // The others are only counted.
+					}
+					continue
+				} else if err != nil {
 					h.b.Error(err)
 					return
 				}
