@@ -38,7 +38,8 @@ const (
 )
 
 // tenantClient follows the rule that only its caller may send a write again.
-var tenantClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 5 * time.Second}}
+// It keeps many connections, or retries at one overloaded gateway would use up its machine's ports.
+var tenantClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096, IdleConnTimeout: 5 * time.Second}}
 
 // fleetTenant is a tenant and its one service, which have the same name.
 type fleetTenant struct {
@@ -55,7 +56,7 @@ func (t fleetTenant) ask(ctx context.Context, at admin.NodeStatus, write bool) t
 	if write {
 		request, body = "POST /stalls/1/bookings", `{"customer": "Ada"}`
 	}
-	for ; ctx.Err() == nil; time.Sleep(retryPause) {
+	for ; ctx.Err() == nil; time.Sleep(max(retryPause, time.Since(began)/8)) {
 		if t.send(ctx, at, request, key, strings.NewReader(body)) {
 			return time.Since(began)
 		}
@@ -153,7 +154,7 @@ func (f *fleet) deployUpTo(services int) {
 	}
 }
 
-// adoptUpTo finds the tenants that are there already. Each is at home where its primary now is.
+// adoptUpTo finds the tenants that are there already, and makes a booking at each. Its home is where its primary now is.
 func (f *fleet) adoptUpTo(services int) {
 	homes := map[string]admin.NodeStatus{}
 	for i, metrics := range f.scrape() {
@@ -171,6 +172,12 @@ func (f *fleet) adoptUpTo(services int) {
 		}
 		f.tenants = append(f.tenants, fleetTenant{name, home})
 	}
+	f.forEach(f.tenants, len(f.nodes), "waking", func(t *fleetTenant) error {
+		if t.ask(f.b.Context(), t.home, true) == check.Forever {
+			return fmt.Errorf("%s takes no write", t.name)
+		}
+		return nil
+	})
 }
 
 // forEach returns how long work took for each tenant.

@@ -26,7 +26,7 @@ var (
 	// tenantSleep is far below the default, so that the benchmark need not wait for that.
 	tenantSleep = flag.Duration("fleet-sleep", 15*time.Second, "the services' sleep; below 10s no app dozes")
 	fleetPhases = flag.String("fleet-phases", "wake,day,hostile,loss,restart", "what to measure besides the idle fleet")
-	fleetAgain  = flag.Bool("fleet-again", false, "use the tenants that an earlier run left on the -cluster, and do not measure the idle fleet")
+	fleetAgain  = flag.Bool("fleet-again", false, "use the tenants that an earlier run left on the -cluster")
 )
 
 const (
@@ -113,9 +113,9 @@ func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
 	for _, services := range numbers(b, *fleetServices) {
 		if *fleetAgain {
 			f.adoptUpTo(services)
-			continue
+		} else {
+			f.deployUpTo(services)
 		}
-		f.deployUpTo(services)
 		name := fmt.Sprint(services, " services")
 		cost := f.measureIdle(name, empty)
 		if fewer.members > 0 {
@@ -134,9 +134,7 @@ func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
 			f.compareDay("beside a hostile tenant too", alone)
 			stop()
 		}
-		if !*fleetAgain {
-			f.measureIdle("after the load", empty)
-		}
+		f.measureIdle("after the load", empty)
 	}
 	if phase("restart") {
 		f.measureRestart()
@@ -201,7 +199,7 @@ func (f *fleet) measureIdle(name string, empty idleCost) idleCost {
 	f.table.Notef(name+": a node", "%.0f members, %.1f MB, %.0f goroutines, %.0f descriptors, %.1f%% of a core",
 		cost.members/nodes, cost.memoryBytes/nodes/1e6, cost.goroutines/nodes, cost.descriptors/nodes, cpu[len(cpu)/2])
 	f.table.AtMost(name+": the busiest idle node", "%.1f%% of a core", cpu[len(cpu)-1], 5)
-	if cost.members > 0 {
+	if cost.members > 0 && !*fleetAgain {
 		f.table.AtMost(name+": an idle member", "%.0f KB", (cost.memoryBytes-empty.memoryBytes)/cost.members/1e3, 100)
 	}
 	Progressf("%s: %+v, %.1f%% of a core", name, cost, cpu[len(cpu)/2])
