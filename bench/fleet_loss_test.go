@@ -80,20 +80,20 @@ func (f *fleet) tenantsOn(node id.Node) (tenants []fleetTenant, primaries int) {
 	return tenants, primaries
 }
 
-// neighbours returns a tenant for each node that has a copy of one of the struck: one that it leads, and that is not struck.
+// neighbours returns, for each node with a copy of a struck tenant, one that it leads and that is not struck.
 func (f *fleet) neighbours(struck []fleetTenant) (neighbours []fleetTenant) {
 	for i, metrics := range f.scrape() {
 		roles := rolesIn(metrics)
-		heir := slices.ContainsFunc(struck, func(t fleetTenant) bool { return roles[t.name] != "" && roles[t.name] != "witness" })
-		spared := slices.IndexFunc(f.tenants, func(t fleetTenant) bool { return roles[t.name] == "primary" && !slices.Contains(struck, t) })
-		if heir && spared >= 0 {
+		hasCopy := func(t fleetTenant) bool { return roles[t.name] != "" && roles[t.name] != "witness" }
+		isSpared := func(t fleetTenant) bool { return roles[t.name] == "primary" && !slices.Contains(struck, t) }
+		if spared := slices.IndexFunc(f.tenants, isSpared); spared >= 0 && slices.ContainsFunc(struck, hasCopy) {
 			neighbours = append(neighbours, fleetTenant{f.tenants[spared].name, f.nodes[i]})
 		}
 	}
 	return neighbours
 }
 
-// probe asks the tenants in turn at their homes, open loop. stop gives the waits of the requests that began in any period.
+// probe asks the tenants in turn at their homes, open loop. stop gives the waits of any period's requests.
 func (f *fleet) probe(tenants []fleetTenant) (stop func() (between func(from, to time.Time) check.Spread)) {
 	type request struct {
 		began time.Time
@@ -236,15 +236,18 @@ func (f *fleet) loseSite(name string, victim admin.NodeStatus) {
 	}
 	writing.Wait()
 	striking.Wait()
+	Progressf("%s was the last to take a write", tenants[slices.Index(resumed, slices.Max(resumed))].name)
 	f.table.Notef(name, "%d members, %d of them primaries, whose median is %.0f ms", len(tenants), primaries, finiteMillis(check.NewSpread(resumed[:primaries]).P50))
 	f.table.AtMost(name+": all its services take writes", "%.0f ms", finiteMillis(slices.Max(resumed)), 5000)
 
 	Hold(f.b, lossWindow)
 	between := stopProbe()
 	before, after := between(lost.Add(-lossWindow/2), lost), between(lost, lost.Add(lossWindow/2))
-	f.table.Notef(fmt.Sprintf("%s: %d neighbours, for %v before and after", name, len(neighbours), lossWindow/2), "median %.0f and %.0f ms, p99 %.0f and %.0f ms",
+	f.table.Notef(fmt.Sprintf("%s: %d neighbours, for %v before and after", name, len(neighbours), lossWindow/2),
+		"median %.0f and %.0f ms, p99 %.0f and %.0f ms",
 		finiteMillis(before.P50), finiteMillis(after.P50), finiteMillis(before.P99), finiteMillis(after.P99))
-	f.table.AtMost(name+": the neighbours' p99, against before", "%.1f×", finiteMillis(after.P99)/finiteMillis(before.P99), 2)
+	f.table.AtMost(name+": the neighbours' p99, against before", "%.1f×",
+		finiteMillis(after.P99)/finiteMillis(before.P99), 2)
 	f.noteCrowd(name+": the tenants meanwhile", stopCrowd())
 	for _, clients := range checked {
 		clients.Check(check.Options{})

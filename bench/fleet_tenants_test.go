@@ -154,7 +154,7 @@ func (f *fleet) deployUpTo(services int) {
 	}
 }
 
-// adoptUpTo finds the tenants that are there already, and makes a booking at each. Its home is where its primary now is.
+// adoptUpTo finds tenants that exist, and makes a booking at each. Its home is where its primary now is.
 func (f *fleet) adoptUpTo(services int) {
 	homes := map[string]admin.NodeStatus{}
 	for i, metrics := range f.scrape() {

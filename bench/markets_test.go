@@ -35,7 +35,8 @@ var (
 	marketSkew   = flag.Float64("market-skew", 0.6, "a market's demand is its rank to the power of minus this")
 	marketSettle = flag.Duration("market-settle", 0, "how much longer the load runs first, so that nodes can shed markets")
 	marketSteps  = flag.String("market-machines", "4", "the numbers of nodes to spread the markets over, in turn")
-	marketCrowds = flag.String("market-clients", "128", "the numbers of clients for each node, in turn; the first settles the load, and the best rate counts")
+	marketCrowds = flag.String("market-clients", "128",
+		"the numbers of clients for each node, in turn; the first settles the load, and the best rate counts")
 )
 
 // marketPatience outlasts the queue for a founding, and a failover of thousands at once.
@@ -166,7 +167,8 @@ func (h *harbour) audit(m *market) error {
 		return err
 	}
 	// No ticket was given twice, so if all bookings got one, these bounds meet.
-	if least, most := m.highest.Load(), m.sent.Load(); stall.Bookings < least || stall.Bookings > most || stall.Latest[0].Customer != m.key {
+	least, most := m.highest.Load(), m.sent.Load()
+	if stall.Bookings < least || stall.Bookings > most || stall.Latest[0].Customer != m.key {
 		return fmt.Errorf("%s has %+v after ticket %d, with %d asked for", m.key, stall, least, most)
 	}
 	return nil
@@ -247,7 +249,8 @@ func BenchmarkMarkets(b *testing.B) {
 	f.table.AtLeast("the most nodes, against one primary", "%.1f×", rates[len(rates)-1]/one.perSecond, 10)
 }
 
-// saturate measures the highest rate of bookings by any of those numbers of clients. It then audits the markets, and deletes the service.
+// saturate measures the highest rate of bookings by any of those numbers of clients.
+// It then audits the markets, and deletes the service.
 func (h *harbour) saturate(crowds ...int) (best round) {
 	h.each(h.markets, len(h.nodes), h.book)
 	length := Length(20 * time.Second)
