@@ -29,6 +29,7 @@ const (
 type vitals struct {
 	Free placement.Resources
 	// RTT is to the nearest working node of each other site.
+	// It leaves out the queues of a busy spell, which no move shortens.
 	RTT map[id.Site]time.Duration
 	// LimitReached is [Limits.Reached].
 	LimitReached string `json:",omitempty"`
@@ -126,7 +127,7 @@ func (c *TopologyCache) vitals(context.Context, id.Node, struct{}) (vitals, erro
 	}
 	v.Free.DiskBytes, v.Free.CPUs = c.config.FreeDiskBytes(), c.idle.update(threads.ReadProcessors())
 	for _, n := range c.config.Nodes() {
-		if rtt := c.config.Peers.RTT(n.Name); n.Site != c.config.Site && rtt > 0 && c.config.Peers.Alive(n.Name) {
+		if rtt := c.config.Peers.Distance(n.Name); n.Site != c.config.Site && rtt > 0 && c.config.Peers.Alive(n.Name) {
 			keepLeast(v.RTT, n.Site, rtt)
 		}
 	}
