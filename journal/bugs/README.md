@@ -866,3 +866,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A lane's limit was too high for a lock, and too low for a lagging app](a-lanes-limit-missed-both-ways.md)
 - [Services that woke together were all stopped at once](a-storm-fell-asleep-at-once.md)
 - [An overload stopped all deliveries of queued writes](an-overload-stopped-all-deliveries.md)
+- [Dozing services fled from strain, and an idle fleet never came to rest](dozing-services-fled-from-strain.md)
+- [Planners took a busy node's queues for distance](planners-took-queues-for-distance.md)

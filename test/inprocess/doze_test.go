@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -204,4 +205,27 @@ func TestADozerMayWarmUpButNotKeepBusy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADozingServiceFleesFromALimpingNodeOnlyOnceItWakes(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := &polled{cluster: newCluster(t, 1, 4), spec: specWith(sleepToDoze, "")}
+		c.spec.Placement = spec.PlacementAuto // Its planner has the group looked at each minute.
+		c.create(c.spec)
+		c.findRoles()
+		c.awaitDoze()
+		time.Sleep(time.Minute)
+		changes := func() int { return c.count("witness-added") + c.count("copy-started") }
+		before := changes()
+		c.witness.host.Health.Set(limping)
+		time.Sleep(10 * time.Minute)
+		if changes() != before {
+			t.Errorf("it has added %d members as it dozed", changes()-before)
+		}
+		c.timeBooking()
+		limps := func(m status.MemberStatus) bool { return m.Node == c.witness.Name }
+		c.await("another witness", func(s status.Service) bool {
+			return s.Redundant && !slices.ContainsFunc(s.Members, limps)
+		})
+	})
 }

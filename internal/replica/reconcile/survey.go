@@ -76,6 +76,8 @@ type Facts struct {
 		Alive(id.Node) bool
 		Distance(id.Node) time.Duration
 	}
+	// Asleep says that the service is not in use.
+	Asleep bool
 }
 
 // Surveyor turns facts, and its memory of earlier ones, into what the mover needs to
@@ -209,7 +211,8 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
 		n.RTT, n.Unrecorded = f.Peers.Distance(n.Name), !recorded
 		n.OutOfDisk = slices.Contains(f.OutOfDisk, n.Name)
-		if f.Health != nil {
+		// No request gains if a sleeping service flees from strain, and the work strains the nodes that it flees to.
+		if stays := f.Asleep && n.Voter && !s.ailments[n.Name].repairing; f.Health != nil && !stays {
 			n.Health = f.Health(n.Name)
 		}
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
