@@ -21,7 +21,7 @@ The limit is an even share, so balance alone is worth at most about 2.2 times th
 ## On real processes
 
 `make bench-balance BENCHFLAGS='-heir-rate 10'`, with `DRIFTWELL_BINARY` at 281a6441 for *before*. Each node had one core of four, which it shared with the clients, on a machine whose load average was 130 to 160.
-So the rates swing by half from one minute to the next. Trust the placements more than the waits. Nothing has run on more than five nodes.
+So the rates swing by half from one minute to the next. Trust the placements more than the waits.
 
 **Twelve markets saturate one machine, whose site then gets two empty ones.** These are the last 20 s of two minutes, in two runs each. *After* has other changes to the node too,
 so its own first 20 s are the fairer base: 282 and 514 writes a second.
@@ -157,7 +157,7 @@ These are seeds 1 and 2, under reserving.
 
 - **The simulated tables predate [three limits on shedding](bugs/nodes-shed-what-planners-wanted.md).**
 - **A quiet service may still go to and fro for memory,** by the code. If it has nearly all of a node's CPU but under 0.02 cores, it may be shed, and pays no toll to return.
-- **The markets on 32 machines, and a site's loss on 70, have not been run again.** The first is `make bench-instances` with `-market-settle 3m`, since the first move comes after about 45 s.
+- **[The markets on 32 machines](#on-32-machines), and [a site's loss on 70](fleet.md#a-machine-for-each-node), miss their targets.**
 - **Witnesses are booked, but never shed.** With many small commits, backups and witnesses took about a third of all the CPU.
   A write at one of many instances also costs the nodes about three times what it does at one primary, which no placement changes.
 - **`seekRoom` and `wouldStarve` stay,** though the plan was to delete them. The first is the only repair for a full primary that is manual, pinned, dominant or resting. The second is the only check on a dominant service's target.
@@ -167,3 +167,25 @@ These are seeds 1 and 2, under reserving.
 ## On 32 machines
 
 **The question for separate machines.** With the balancer and cheaper commits, do 256 markets on 32 machines of two cores take ten times one primary's writes? If not, what is the limit?
+
+They take five to six times. Each run was `BenchmarkMarkets` with `-cluster`, `-markets 256 -market-machines 32 -market-settle 3m`, on virtual machines about 1 ms apart. The last two had `-market-clients`, and settled under 32 for each node.
+
+| Writes a second | 3d7cef47 | [With steadier round trips](bugs/planners-took-queues-for-distance.md) |
+|---|---|---|
+| One primary | 1,735 | 1,966 |
+| 1,024 clients, in each 20 s of the first minute | 5,608; 6,440; 6,178 | 1,687; 3,992; 6,660 |
+| Settled: 512; 1,024; 2,048 clients | 5,587; 6,830; 8,443 | 5,939; 7,506; 8,208 |
+| **4,096 clients** | **10,235: 5.9×** | **10,032: 5.1×** |
+| Its p99, and retries | 3.5 s, 0 | 3.8 s, 0 |
+| 8,192 clients | | 5,846, with 148,275 retries |
+
+Before the balancer it was 3,802, or 2.3×, with a p99 of 23 s. Every ticket was checked, and no booking was in doubt.
+
+**The balance is as good as it can be, and the limit is now CPU.** Under 4,096 clients, 31 machines were 79 to 86% busy, and their hosts withheld another 6 to 13%. The other was stalled for a third of the time, and had given up all but one primary.
+A write took 5.1 ms of all machines' CPU: 2.5 in nodes, 0.7 in the tunnels between the machines, and the rest in apps, readers, the kernel and the machines' own agents. Ten times one primary would allow about 3.3 ms.
+At one primary a write costs the nodes 1.5 to 1.6 ms, since its cuts are shared by many. The nodes' profile is flat: the gateway has 18%, cuts 10% and shipping 9%. The clients used 1.5 of their 8 cores.
+
+**With 4,096 clients from the first moment, it never settled.** That was the first run, which gave no rate. Saturated nodes took each other for down, 47 bookings ended in doubt, and 32 had no answer in two minutes.
+The third busiest market had all its clients at one gateway, which refused them for want of CPU, and they retried every 100 ms. A gateway's work cannot be shed. The benchmark ended there, since it took a doubt for a wrong count. It now counts those, and still fails.
+
+**Planners still buy copies that save a millisecond:** 98 in four minutes, mostly in case the nearest is lost. A light instance's copy is nearly free to its planner, and then bars shedding that needs a copy for ten minutes.

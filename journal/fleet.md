@@ -146,3 +146,48 @@ The rest is flat. Of the nodes' CPU in a hundred wakes at once, making the conta
 
 **The question for separate machines.** With dozing, spread backups and the balancer, do 5,000 services on 70 sites with delays meet the fleet's targets?
 Thirty-two cores [hold only 700](seventy-sites.md), and the earlier losses were bound by nodes that shared a machine. So each node gets its own.
+
+They do not. The six reference sites had virtual machines of 8 cores, the other 64 of two, and the clients one of 8. The sites lay in six groups, 6 ms apart within one, with the reference round trips between them.
+Hosts withheld 5% on average, and up to two thirds of one machine for seconds. Traffic crossed tunnels that use the machines' cores. The days ran at full load.
+
+`BenchmarkFleet` ran three times on the same 5,000 services, with `-cluster`, `-state-mib 256`, and after the first `-fleet-again`. The first was at 3d7cef47, the second had half of [a fix](bugs/dozing-services-fled-from-strain.md), and the third all of it.
+
+| | First | Second | Third | Target |
+|---|---|---|---|---|
+| 4,991 deploys at once, a second; nodes taken for down | 45; 0 | | | 50; 0 |
+| One deploy and its first write: median | 1.4 s | | | 2 s |
+| Members still awake, up to two minutes after their last request | 257 | 133 | **0** | 0 |
+| An idle node with about 215 members: memory | 195 MB | 210 MB | 224 MB | 56 MB when empty, and 100 KB each |
+| Its share of a core: median; busiest | 19%; 112% | 12%; 92% | 12%; 92% | 5% |
+| A sleeping service's read; write: median | 20; 25 ms | 18; 19 ms | | |
+| The worst of 100 | 1,014 ms | 186 ms | | 300 ms |
+| The main job's mean at `linearizable`: alone; beside the tenants | 109 ms; void | 73.5; 82.8 ms | | 1.1× |
+| Its p99 excess | 649 ms; void | 445; 595 ms | | 1.1× |
+| Its mean at `session` | 26.8; 61.1 ms | 24.1; 30.6 ms | | 1.1× |
+| Its p99 excess | 364; 2,571 ms | 241; 501 ms | | 1.1× |
+| Its requests unanswered beside the tenants, at `session` | 49 | 0 | | 0 |
+| The tenants' 332,000 requests meanwhile: unanswered; p99 | 6,662 | 0; 267 ms | | 0 |
+
+**The main job's mean is 13 and 27% worse, but one pair of days cannot settle 10%.** The two days alone at `linearizable` differ by 48%, and some machine of the six lost 11 to 25% to its host in each day that was sampled.
+Those machines were 15 to 32% busy alone, and 19 to 42% beside the tenants, so they were not short of CPU. Three of the days at `session` were sent 2.3 to 2.8 ms late at p99, which is over the limit.
+
+The void day was the clients' fault, though the product began it. The busiest tenant's machine was busy with the flights, and refused requests. Clients retried every 100 ms, mostly on new connections, and their machine was saturated for two minutes.
+Presumably it ran out of ports. They now keep their connections, and back off. So the second run gains from that too.
+
+**A site is lost,** by a partition, and each of its services is asked for a write at once. The checker passed five services in each loss, and none of the other tenants' requests went unanswered.
+
+| | Members; primaries | The primaries' median | All take writes | Neighbours' p99: before; after | Redundant after |
+|---|---|---|---|---|---|
+| Second run | 331; 55 | 5.2 s | **17.5 s** | 338; 534 ms | 65 s |
+| And another, with the catalog down | 283; 50 | 3.9 s | **18.5 s** | 64; 726 ms | 77 s |
+| Third run, the first site again | 267; 8 | 1.4 s | **7.4 s** | 1,139; 745 ms | not awaited |
+
+The targets are 5 s, or 10 s in the main job's, and 2×. The third loss is the easier one, since that site had led little since it came back. The neighbours' p99 is too unsteady beforehand to give a ratio, except where it rose elevenfold.
+
+**The limit is the pace of wakes on a small machine.** In the first loss, the site was found down within a second, and 53 of its 55 elections were over two seconds later. One heir of two cores won 27 of them, and had 51 services to wake.
+It has [one turn for wakes](storms.md) while it is busy, was 82% busy with 8% stolen, and finished about four a second. After 10 s the rest went without a turn, just as it began to replace 57 voters, and starts that had taken 0.2 s took up to 3 s.
+An app that dozes waits in the same queue: in the third loss, the three that were traced among the slowest had waited 6 s for a run that was ready.
+
+To try: let dozing apps go first, hold repairs while wakes wait, and price a sleeping service's start in what a node would inherit.
+
+An idle node's 12% is flat. Weighing its dozing apps and watching tenants are a tenth each. The busiest was not profiled: its host withheld a fifth.

@@ -225,8 +225,9 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - A `.env` file whose lines end in CR alone is read as one value. A spec refuses `TRUE`. A malformed `--requests` file gives an error that names a Go type.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](earlier-figures.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
-- **The fleet misses its targets for the loss of a site, and once did not recover from one while it was watched** ([the runs](fleet.md#the-whole-fleet-again-with-quick-deploys)).
-  Next: repeat that loss, keeping the logs and a profile. Then limit starts by idle CPUs as foundings are, and make the mover's cost independent of the nodes that it would never choose.
+- **The fleet misses its targets for the loss of a site, for the main job beside it, and for idle nodes** ([the runs](fleet.md#a-machine-for-each-node)).
+  After a loss, small heirs wake about four services a second, and dozing apps wait behind cold starts. Once, on shared machines, the fleet [did not recover while it was watched](fleet.md#the-whole-fleet-again-with-quick-deploys).
+- **32 machines take five to six times one primary's writes,** against a target of ten. They are evenly loaded, so only cheaper small commits can help ([the runs](balancing.md#on-32-machines)).
 - **The planner adds copies to a service that has slept for a minute,** on demand that it says is seconds old. In the fleet's benchmark 31 members were still awake two minutes after their last request, which was not traced.
 - **A cold wake takes 68 ms here and 97 ms in the fleet, against a target of 60.** Its profile is flat. A pool of containers that have been made beforehand is what is left to try.
 - **Not run on this code:** `make bench-bytes` beyond its first figures at 1 GiB, and the comparison with earlier versions at `linearizable`.

@@ -45,4 +45,4 @@ The supervisor takes 1.2 cores when all is idle. Every node's programs on the ke
 
 Most of the 60 MB that a node gained was garbage: the watcher of tenants looked ten times a second, so the node never counted as quiet. It now looks once a second while all their apps doze. That was not measured again.
 
-**5,000 services have not run this way.** These 700 took 6 GB of disk, most of it the nodes' logs and images.
+**5,000 services have not run this way,** only [on separate machines](fleet.md#a-machine-for-each-node). These 700 took 6 GB of disk, most of it the nodes' logs and images.

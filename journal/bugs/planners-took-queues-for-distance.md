@@ -8,6 +8,6 @@
 
 **Fix.** They too get the least of a minute or two. A route that really becomes longer is noticed that much later.
 
-**Gain.** In four minutes of the same load, one run each, planners added 98 copies for 205, and moved no primary for 3. The highest rate of writes did not change. The first minute was worse, which one run cannot put down to this.
+**Gain.** Under the same load, one run each, planners added 205 copies and moved 3 primaries in 275 s before, and 98 and none in 225 s after. The highest rate of writes did not change. The first minute was worse, which one run cannot put down to this.
 
 **Test.** `TestPlannersDoNotTakeABusySpellsQueuesForDistance`.
