@@ -124,6 +124,7 @@ The copies die down. Over six hours (`-length 6h`, seed 11), reserving made eigh
 | cost only | 0.48% | 217% | 54 | 0 | 0 | 6.6 |
 | planners | 0.22% | 104% | 0.6 | 0 | 9,870 | 6.5 |
 | **reserving** | 0.22% | 95% | 0.1 | 0 | 2,534 | 6.4 |
+| The same at da1503b8, with [the limits on shedding](bugs/nodes-shed-what-planners-wanted.md) | 0.22% | 93% | 0 | 0 | 1,297 | 6.6 |
 
 ## What each part gains by itself
 
@@ -155,7 +156,7 @@ These are seeds 1 and 2, under reserving.
 
 ## What is left
 
-- **The simulated tables predate [three limits on shedding](bugs/nodes-shed-what-planners-wanted.md).**
+- **But for one row, the simulated tables predate [three limits on shedding](bugs/nodes-shed-what-planners-wanted.md).**
 - **A quiet service may still go to and fro for memory,** by the code. If it has nearly all of a node's CPU but under 0.02 cores, it may be shed, and pays no toll to return.
 - **[The markets on 32 machines](#on-32-machines), and [a site's loss on 70](fleet.md#a-machine-for-each-node), miss their targets.**
 - **Witnesses are booked, but never shed.** With many small commits, backups and witnesses took about a third of all the CPU.
