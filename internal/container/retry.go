@@ -83,10 +83,10 @@ func (c *Container) unproven(proof func(longest time.Duration) time.Duration) er
 }
 
 // retries is for all but a sidecar that is the first to start, which has nothing to wait for.
-// Nor has anything if all sidecars are jobs that end before the next container starts.
+// Nor has anything if all sidecars are jobs that end before the app starts.
 func (c *Container) retries() bool {
 	app := cmp.Or(c.app, c)
-	runsOn := func(sidecar *Container) bool { return !sidecar.role.AwaitExit }
+	runsOn := func(sidecar *Container) bool { return !sidecar.role.AwaitExit || sidecar.role.AfterApp }
 	if !app.config.RetryUntilReady || !slices.ContainsFunc(app.sidecars, runsOn) {
 		return false
 	}

@@ -113,6 +113,18 @@ func TestAnAppThatExitsAfterNothingButJobsIsNotStartedAgain(t *testing.T) {
 	}
 }
 
+// An app may answer before it can do what the job asks of it.
+func TestAJobThatFollowsTheAppIsStartedAgain(t *testing.T) {
+	config, job := probe("wait", ""), sidecar("seed", 0, "exit", "3")
+	job.Job, job.AwaitExit, job.AfterApp = true, true, true
+	config.Sidecars, config.RetryUntilReady = []Sidecar{job}, true
+	c := start(t, config)
+	eventually(t, "the job has exited", func() bool { return c.Ready() != nil && (c.Retried() != nil || c.Err() != nil) })
+	if c.Retried() == nil {
+		t.Errorf("it ended the start: %v", c.Err())
+	}
+}
+
 func TestAnAppThatKeepsExitingCanBeKilled(t *testing.T) {
 	config := probe("burn", "100", "exit", "3")
 	config.Sidecars, config.RetryUntilReady = []Sidecar{sidecar("db", 0, "wait", "")}, true

@@ -6,6 +6,8 @@
 
 **Cause.** An app with sidecars is started again until `limits.start_timeout`, because its database may still be recovering. That held even if the only sidecar was a job, which had ended before the app began.
 
-**Fix.** Containers are started again singly only if some sidecar does not have `run: once`. With a database, a bad release that is not rehearsed still takes the whole timeout.
+**Fix.** Containers are started again singly only if some sidecar does not have `run: once`, or follows the app. With a database, a bad release that is not rehearsed still takes the whole timeout.
+
+The first fix overlooked a job with `after_app`, which may call the app too soon. Its first failure then ended the whole start: `TestAJobThatFollowsTheAppIsStartedAgain`.
 
 **Tests.** `TestAnAppThatExitsAfterNothingButJobsIsNotStartedAgain`, which fails without the fix, and the scenario.
