@@ -186,4 +186,5 @@ The worst wait came when [the whole storm fell asleep at once](bugs/a-storm-fell
 | The wakes' median | 364, 481, 446 | **553, 485, 546** |
 
 The last two rows are worse, though no app falls asleep in the time that they cover. That p99 is of 110 to 190 requests, so it is about the second worst. **Its target of 2× is still missed.**
+A wake does not pass through the new code. But the benchmark begins its storm 16 s after the members are asleep, and an app may now stop up to 10 s later than its member. So fewer dozers may have been ready. Nobody counted them.
 A wake of a dozer takes 25 to 38 ms of the nodes' CPU, and the pacer keeps at least one under way on a node of one core, so the others share a full processor for that second. Nothing was changed for that, and the full size was not run again.

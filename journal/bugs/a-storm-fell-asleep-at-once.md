@@ -6,4 +6,6 @@
 
 **Fix.** A service waits for a turn to fall asleep, as it does to wake: for 10 s at most, and hardly at all while processors are idle. Its app serves meanwhile, and a request or a command ends the wait. [The figures](../storms.md#falling-asleep-in-turn).
 
+At first a tombstone ended that wait too, each time, so the app of a half-finished delete never slept: `TestARetiredServiceStillFallsAsleep`.
+
 **Test.** `TestOnABusyNodeServicesThatWokeTogetherFallAsleepInTurn`.

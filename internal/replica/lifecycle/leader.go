@@ -189,7 +189,7 @@ func (l *Leader) Starting() bool { return l.primary == starting }
 
 // WantsSleep reports whether a Sleep that is outstanding may go on waiting for its turn, since it holds up nothing.
 func (l *Leader) WantsSleep() bool {
-	return !l.awake && !l.finished && l.primary == serving && len(l.queue) == 0
+	return !l.awake && !l.stopped && l.primary == serving && len(l.queue) == 0
 }
 
 // SetAwake reports whether the member is awake.

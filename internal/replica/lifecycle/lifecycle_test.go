@@ -268,3 +268,16 @@ func TestAPrimarySleepsOnlyIfNothingWakesItWhileItDrains(t *testing.T) {
 	s.ends(Sleep, nil)
 	s.expect(l.StopIfIdle() && l.Stopped(), "it is not idle")
 }
+
+// A delete that has got no further than its tombstone leaves the app running.
+func TestARetiredServiceStillFallsAsleep(t *testing.T) {
+	var l Leader
+	l.SetAwake(true)
+	start, _ := l.Next(0)
+	l.Done(0, start.Kind, nil)
+	l.Retire()
+	l.SetAwake(false)
+	if a, _ := l.Next(0); a.Kind != Sleep || !l.WantsSleep() {
+		t.Errorf("the action is %q, and it may wait for its turn: %t", a.Kind, l.WantsSleep())
+	}
+}
