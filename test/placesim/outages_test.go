@@ -78,6 +78,17 @@ func TestABusyRegionsLastCopyIsReplacedWithinSeconds(t *testing.T) {
 	}
 }
 
+func TestAReplacementIsCalledOffWhenItsRegionsCopiesReturn(t *testing.T) {
+	day := asianPeak(nil, 0)
+	const away, later = 40 * time.Second, 5 * time.Second
+	day.Outages = []placesim.Outage{{At: trouble, For: away}, {At: trouble + later, For: away - later}}
+	o := stepsAfter(t, trouble, day)
+	added, dropped := o.Of(placement.AddCopy), o.Of(placement.DropCopy)
+	if len(added) != 1 || len(dropped) != 2 || continent(dropped[0].Site) != europe || dropped[1].Site != added[0].Site {
+		t.Errorf("the steps were %v", o.Steps)
+	}
+}
+
 func TestAStrainedHeirHandsBackToACalmCopyThatReturns(t *testing.T) {
 	heirs, formers := slices.Index(sites, "toronto"), slices.Index(sites, "newyork")
 	for _, test := range []struct {
