@@ -16,5 +16,6 @@
 | Normal after, s | 2, 2, 3 | 3, 2, 2 |
 
 **What is left.** With a lag of 950 ms, one seed of six still ends in refusals. Two did before.
+With 900 ms two seeds of six do, and with 1.5 s five: `TestALagOfJustUnderASecondGetsNobodyRefused`. The window takes an answer of a second or more for a long poll, so the test at exactly that lag is the easy case.
 
 **Tests.** `TestAChanceGainDoesNotPileRequestsUpInsideALock` and `TestALagOfASecondOnACrowdedMachineGetsNobodyRefused`.

@@ -46,3 +46,10 @@ func TestTheFailoverOfAnAppThatCallsOutIsOverInFiveSeconds(t *testing.T) {
 		failOverAtFourFifths(t, newStartedModel(services["calls out"], 9, false))
 	}
 }
+
+// An answer that takes the app a whole second passes for a long poll, so a shorter lag is the harder case.
+func TestALagOfJustUnderASecondGetsNobodyRefused(t *testing.T) {
+	if !testkit.KnownBug(t, "are refused") {
+		lagBy(t, 900*ms, 3)
+	}
+}

@@ -388,8 +388,10 @@ func TestAWindowAccountsForEveryRequest(t *testing.T) {
 			m.schedule(m.rng.Float64(), time.Second, "flood")
 			m.offer(0.01+2*m.rng.Float64(), time.Duration(m.rng.IntN(3000))*ms)
 		}
-		m.stall = 0 // At up to 89%, the processor may otherwise be minutes behind.
 		m.RunUntil(m.Now + time.Minute)
+		for m.idleAt > m.Now { // A processor that is stalled by up to 89% may be minutes behind.
+			m.RunUntil(m.idleAt + time.Minute)
+		}
 		for _, w := range m.gateways {
 			if w.IsOn() || w.Waiting() != 0 || w.InFlight() != 0 || w.counted != 0 || len(w.sent)+len(w.backlog) > 0 {
 				t.Errorf("%d wait, %d are in flight, and %d are counted", w.Waiting(), w.InFlight(), w.counted)
