@@ -205,6 +205,13 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return errors.Join(unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB), unix.Close(fd))
 	case "makeAndRemove":
 		return errors.Join(os.WriteFile(c.Path, nil, 0o666), unix.Unlink(c.Path))
+	case "fillDirs": // makes the directories from Path0 to PathLen-1, each with another in it
+		for i := int64(0); i < c.Len && err == nil; i++ {
+			err = os.MkdirAll(fmt.Sprint(c.Path, i, "/d"), 0o755)
+		}
+		return err
+	case "mountScratch": // It goes when the mount beneath it does.
+		return unix.Mount("scratch", c.Path, "tmpfs", 0, "")
 	case "put":
 		return os.WriteFile(c.Path, c.data(), 0o666)
 	case "tree":

@@ -168,6 +168,9 @@ func (fs *fileSystem) fetchAttrs(files []volume.Inode) (fetched bool) {
 		return false
 	}
 	err := k.links[0].Stat(nodesOf(files...))
+	if errors.Is(err, unix.EMFILE) && k.ensureOwnFlusher() {
+		err = k.links[1].Stat(nodesOf(files...))
+	}
 	if err != nil && !errors.Is(err, flusher.ErrRefused) { // To lack a descriptor is no reason to stop the app.
 		fs.fail(err)
 	}

@@ -80,6 +80,18 @@ func (k *keeper) addLink(link *flusher.Link) {
 	k.links, k.threads = append(k.links, link), append(k.threads, link.Thread())
 }
 
+// ensureOwnFlusher reports whether there is a second link, after trying to make one. The caller holds linkMu.
+func (k *keeper) ensureOwnFlusher() bool {
+	if len(k.links) == 1 {
+		link, err := flusher.AttachAlone(k.dir, flusher.IgnoreLocks)
+		if err != nil {
+			return false
+		}
+		k.addLink(link)
+	}
+	return true
+}
+
 func (k *keeper) close() (err error) {
 	k.linkMu.Lock()
 	defer k.linkMu.Unlock()
@@ -234,8 +246,7 @@ func (k *keeper) update(others []volume.Inode) error {
 	err := k.open(missing)
 	if refused := slices.DeleteFunc(slices.Clone(wanted), k.isOpen); err == nil && len(k.links) == 1 && len(refused) > 0 {
 		// If there can be no further process, the lookups fail, and the next ones try again.
-		if link, attachErr := flusher.AttachAlone(k.dir, flusher.IgnoreLocks); attachErr == nil {
-			k.addLink(link)
+		if k.ensureOwnFlusher() {
 			err = k.open(refused)
 		}
 	}
