@@ -70,7 +70,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   A fast writer may still fill a replica's disk while its replacement is being copied. Images, spool and queue [still have fixed reserves](disk-account.md).
 - **A killed write's bytes can vanish if the kernel sent it through its cache [with no word](bugs/a-failed-write-stayed-in-the-cache.md#open-calls):** `TestAKilledWriteThatGaveNoWordIsNoticed`.
 - **A killed write to a set-ID file restarts the primary,** which the tests at d08790f1 did not allow: `TestAKilledWriteToASetIDFileNeedsNoRestart`. Without the restart [its bytes can vanish](bugs/a-failed-write-stayed-in-the-cache.md#open-calls).
-- **A stat can meet the old ctime of a symlink, pipe or socket that has lost one of several names:** `TestTheKernelHasTheNewCtimeOfAPipeThatLosesOneOfItsNames`. [The fix for other files](bugs/a-stat-met-attributes-that-were-half-stored.md) makes work that changes many names take up to twice as long.
+- **A stat can meet the old ctime of a renamed directory, or of a symlink, pipe or socket that has lost one of several names:** `TestTheKernelHasTheNewCtime`. [The fix for other files](bugs/a-stat-met-attributes-that-were-half-stored.md) makes work that changes many names take up to twice as long.
+- **By reading, a rename can still [detach a mount beneath the directory](bugs/a-rename-detached-a-mount.md).**
 - **A reader's write that a kill withdraws** is not noticed as tampering. [A primary's is found while it is cached](bugs/a-failed-write-stayed-in-the-cache.md).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.

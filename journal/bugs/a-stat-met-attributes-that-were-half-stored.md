@@ -57,8 +57,9 @@ The kernel asked for its attributes 13 times for each advance, against once. So 
 If that cannot start either, the change still returns, and the next one tries again.
 
 **Left.** A symlink, pipe or socket that loses one of several names gets no fetch. `guardLinks` makes the kernel drop every later answer to a stat of it, so two stats cannot meet.
-But by reading, a stat that meets a `link`, `chown` or `utimes` of that file can be shown the ctime from before the loss: `TestTheKernelHasTheNewCtimeOfAPipeThatLosesOneOfItsNames`.
+But by reading, a stat that meets a `link`, `chown` or `utimes` of that file can be shown the ctime from before the loss: `TestTheKernelHasTheNewCtime`.
 A fetch after the change would lower the count of links twice. To try: fetch before it, and never let that file's answers last again.
+A renamed directory gets no fetch either, since [that detached mounts](a-rename-detached-a-mount.md), so two stats can still meet over its ctime.
 
 `TestAnOldAnswerDoesNotHideAChangeToADirectory` then passed 36 runs of 36, three at a time on those cores.
 

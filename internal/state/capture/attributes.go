@@ -142,13 +142,20 @@ func (fs *fileSystem) endChanges(files []volume.Inode, fetched bool) {
 	}
 }
 
-// renamed returns the other directory of a rename, and the files that keep a name.
+// renamed returns the other directory of a rename, and the files that keep a name, apart from directories.
+// A fetch makes the kernel doubt a file's name. If another thread then found a directory's name gone before the rename
+// had returned, the kernel would detach whatever is mounted beneath it.
 func (fs *fileSystem) renamed(in *fuse.RenameIn, from, to string) []volume.Inode {
-	moved, _ := fs.view.Lookup(volume.Inode(in.NodeId), from) // The rename itself reports a failure.
-	files := []volume.Inode{volume.Inode(in.Newdir), moved.Inode}
+	files := []volume.Inode{volume.Inode(in.Newdir)}
+	add := func(dir uint64, name string) {
+		attr, err := fs.view.Lookup(volume.Inode(dir), name) // The rename itself reports a failure.
+		if err == nil && !attr.IsDir() {
+			files = append(files, attr.Inode)
+		}
+	}
+	add(in.NodeId, from)
 	if in.Flags&unix.RENAME_EXCHANGE != 0 {
-		other, _ := fs.view.Lookup(volume.Inode(in.Newdir), to)
-		files = append(files, other.Inode)
+		add(in.Newdir, to)
 	}
 	return files
 }

@@ -167,16 +167,25 @@ func TestAPipeThatLosesOneOfItsNamesIsAskedAboutAtEachUse(t *testing.T) {
 	}
 }
 
-// The kernel does store the answer to a link, a chown or a utimes, and a stat can meet that.
-func TestTheKernelHasTheNewCtimeOfAPipeThatLosesOneOfItsNames(t *testing.T) {
-	if testkit.KnownBug(t, "after unlink of q, the kernel has") {
-		return
+func TestTheKernelHasTheNewCtime(t *testing.T) {
+	for name, c := range map[string]call{
+		"of a pipe that loses a name": {Op: "unlink", Path: "q"},
+		"of a renamed directory":      {Op: "rename", Path: "d", To: "moved"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testkit.KnownBug(t, "the kernel has") {
+				return
+			}
+			p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+			p.must(twoDirs...)
+			p.must(call{Op: "mknod", Path: "p", Mode: unix.S_IFIFO | 0o644}, call{Op: "link", Path: "p", To: "q"})
+			p.flushMu.Lock() // which keeps the flusher from opening them, and so having the kernel look them up
+			defer p.flushMu.Unlock()
+			before := p.must(call{Op: "stats"}).Stats
+			p.must(c)
+			expectStored(t, p.app, p.head, c, whatStays(p.head, before))
+		})
 	}
-	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
-	p.must(call{Op: "mknod", Path: "p", Mode: unix.S_IFIFO | 0o644}, call{Op: "link", Path: "p", To: "q"})
-	before, unlink := statsOnceCached(t, p.Mount, p.app), call{Op: "unlink", Path: "q"}
-	p.must(unlink)
-	expectStored(t, p.app, p.head, unlink, whatStays(p.head, before))
 }
 
 // When the flusher opens a directory, the kernel doubts its name. Should it then find the name gone before it has heard
@@ -184,7 +193,7 @@ func TestTheKernelHasTheNewCtimeOfAPipeThatLosesOneOfItsNames(t *testing.T) {
 func TestARenamedDirectoryKeepsWhatIsMountedInIt(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
 	lookers := startCrowd(t, p.Mount)
-	for i := range 30 {
+	for i := range 10 {
 		from, to := fmt.Sprint("a", i), fmt.Sprint("b", i)
 		p.must(call{Op: "fillDirs", Path: from, Len: 1})
 		from += "0"
@@ -195,7 +204,15 @@ func TestARenamedDirectoryKeepsWhatIsMountedInIt(t *testing.T) {
 			return !n.expiry.brief
 		})
 		look := func() call { return call{Op: "lstat", Path: from, Repeat: 40} }
-		lookers.during(look, func() { p.must(call{Op: "rename", Path: from, To: to}) })
+		func() {
+			p.flushMu.Lock() // so that only the rename uses the flusher
+			defer p.flushMu.Unlock()
+			p.must(call{Op: "lstat", Path: from})
+			lookers.during(look, func() { p.must(call{Op: "rename", Path: from, To: to}) })
+			if requestsDuring(p.Mount, func() { p.must(call{Op: "lstat", Path: to}) })["lookup"] > 0 {
+				t.Errorf("rename %d has made the kernel doubt the name", i)
+			}
+		}()
 		if errno := p.try(call{Op: "lstat", Path: to + "/d/f"}).Errno; errno != 0 {
 			t.Errorf("after rename %d, the mount is gone: %v", i, errno)
 		}

@@ -82,6 +82,9 @@ func TestTheKernelHasNewAttributesWhenAChangeReturns(t *testing.T) {
 	for _, c := range changesToAttributes {
 		before := statsOnceCached(t, p.Mount, p.app)
 		maps.DeleteFunc(before, func(_ string, s unix.Stat_t) bool { return s.Mode&unix.S_IFMT == unix.S_IFREG })
+		maps.DeleteFunc(before, func(path string, s unix.Stat_t) bool { // see TestTheKernelHasTheNewCtime
+			return c.Op == "rename" && s.Mode&unix.S_IFMT == unix.S_IFDIR && (path == c.Path || path == c.To)
+		})
 		p.must(c)
 		expectStored(t, p.app, p.head, c, whatStays(p.head, before))
 	}
