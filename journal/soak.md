@@ -238,6 +238,41 @@ These had new seeds, on 32 cores whose load was often over 100.
 The code of `internal/consensus` has not changed since 81d42868.
 Not run at these commits: `soak-former`, `soak-limps`, `soak-lasting`, `soak-queue`, `soak-continent`, `moves` and `stock-kernels`.
 
+## Before version 0.5.0
+
+These ran on seven cores of a machine whose load was mostly 150 to 260 on 32. A storm's cluster took over a core there. "Later" is 8d7ea4ad with the fix of d8f898d1 and the change to `DrainQueue` below.
+
+| | At | Ran | Minutes | Result |
+|---|---|---|---|---|
+| `soak-queue` | 3d7cef47 | 16 of 16 rounds. Those that passed had 235 faults, 168,014 writes and 305,149 reads. | 34 | **Two failed,** by [a stall that is fixed](bugs/an-overload-stopped-all-deliveries.md). |
+| The same | Later | 4 rounds: 65 faults, 13,042 writes and 23,302 reads | 7 | Passed |
+| `soak-continent`, beside six other clusters | 3d7cef47 | In full | 17 | **Two of three failed.** |
+| The same, beside one to three | 3d7cef47 | In full: 56,794 accepted writes | 13 | Passed |
+| `soak-lasting`, real processes | 3d7cef47 | 15 of 15: 14,645 writes and 59,710 reads | 6 | Passed |
+| `soak-lasting`, in one process | 3d7cef47 | About 195 of 280 seeds, and then it was stopped | 25 | None had failed. |
+| `soak-limps` | Later | 8 of 16. Those that passed had 120 faults, 108,052 writes and 438,932 reads. | 21 | **Seed 2271099167 failed,** and failed in another way when replayed. |
+| `soak-former` | Later | 4 of 16: 59 faults, 34,867 writes and 141,127 reads | 16 | Passed |
+| `moves`, beside four other clusters | Later | Stopped after three cases | 3 | **One failed.** |
+| `moves`, in parts | Later | 90 of 90 cases: 92,319 writes and 374,322 reads. No request failed in the 100 handovers. | 28 | Passed |
+| `upgrade`: node by node under load; state, keys and backups of five programs; archives and instances of the last two | Later | 6 tests | 6 | Passed |
+
+Not run: `soak`, `soak-placement`, `soak-deploys`, `soak-disks` and the other soaks. The tests that upgrade archives and instances are new.
+
+**The queue.** A replay of seed 3177069264 that listed each holder showed no delivery for 40 s. With the fix, its backlog kept shrinking, but by only about four copies a second,
+since the live load alone overloaded the app. That replay was stopped after 11 minutes, in its second storm's backlog, so neither failed seed has passed whole.
+The first guess blamed the test alone: clients that were still retrying got up to 150 more 202s after it had taken its first count. That is true too, and would outweigh so slow a delivery.
+So `DrainQueue` now demands that the queue shrinks from the last 202 on.
+
+**The continent.** The checker passed, but 44 and 5 writes were in doubt, where the test allows none. Nine clusters were too many for the cores: the generators sent 6 to 8 s late at the median,
+and round trips of 10 ms took up to 1.4 s. In the run whose log was read, the primary lost its quorum by that, and its app was started again more than ten times.
+
+**The move.** The starved test took its first count of a link's bytes when the copy was nearly over, and then waited for more. The move itself ended in 10 s.
+
+**The limping round** has the `renames` app, which took about 40 of the 60 writes a second that it was sent. At its end, 32 closing reads of 200 stalls each ran at once, and outlasted the client's 5 s for 30 s.
+Each took 2.5 s in the app once fewer were left. So the checker did not run. This is like [the closing audit](#the-closing-audit-of-many-small-files).
+In the replay the checker ran, and objected only to two 409 `no-answer`. Those writes had run out of time in the app, and were `in-doubt` once it had been killed, as the contract says.
+The checker does not know that code. It is unchanged.
+
 ## Separate machines
 
 Three machines of 4 cores ran one node and one member of the catalog each, set up as in
