@@ -54,8 +54,9 @@ three copies of 40 MiB take 20 s at 50 Mbit/s. The deploy that followed took 28 
 | Runs killed while they sent, installed, gave credentials, started and invited | The next run finished the cluster. |
 | An upgrade of four nodes, killed at its first restart and run again | None of 111 writes by HTTPS failed. |
 | A cluster that 0.4.0 made by hand | Upgraded with its flags kept, and `upgrade finish` passed. |
-| A founder with an empty disk | **Failed in the part `failures`,** while seven guests shared the four cores: all nodes kept losing the catalog, and the member had not entered it in three minutes. The same steps by hand on three guests took 85 s, and the last write was there. That part has not yet passed as a whole. |
+| A founder with an empty disk | **Failed in the part `failures`,** while seven guests shared the four cores: all nodes kept losing the catalog, and the member had not entered it in three minutes. The same steps by hand on three guests took 85 s, and the last write was there. |
 | That part again, twice, mostly beside a full test run | Neither reached that step. The first refused three writes in its upgrade, and was stopped. In the second, a plain founding failed with the same signs and no empty disk: each founder began again once, the catalog then formed, and the guests were too starved to finish connecting to it in time. So starvation is enough to explain the first failure, but only a run on quiet cores can clear the step. |
+| That part on five cores of its own, at 8e25ca3b | **It passed whole,** in 989 s. No write failed in the upgrade, the founder with an empty disk was back after 138 s, and the last write was there. |
 
 The model cuts a run short at every write of six kinds of run, and then at random. Five changes to the plan each made it fail: upgrading before adding, starting before the founding ends,
 changing before examining, restarting together, and restarting without settling.
