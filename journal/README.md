@@ -180,6 +180,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Limits that weakened a promise](weakened-promises.md) | What the documents once subtracted from the promises, and what became of each limit. |
 | [One judge of demand](demand.md) | Why did an overload never end on a busy core, and what does a refusal cost? |
 | [Speed beside 0.4.0](speed-beside-0.4.0.md) | On a quiet machine, what got faster since that release, and what got slower? |
+| [Timing 0.5.0](timing-0.5.0.md) | How do short days, the peak at 8 GiB and 20,000 requests a second compare with earlier releases? |
 | [Measuring 0.3.0](measuring-0.3.0.md) | Which targets does the release miss, and why? |
 | [The figures of 0.3.0](figures-by-run.md) | What did each run measure? |
 | [Earlier figures](earlier-figures.md) | The main job at earlier commits, and those commits against each other. |

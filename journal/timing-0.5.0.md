@@ -1,0 +1,58 @@
+# Timing 0.5.0
+
+Two commits ran in turn, three times each, with no warm-up run, on a virtual machine that ran nothing else: 32 cores of an AMD EPYC, and 128 GiB. It held all nodes and all clients.
+Each commit ran its own benchmark, with its own build of Quaystall. Nothing was tuned, and no run was dropped. Cells list the first, second and third run, and times are in ms.
+Each command follows `go test -tags seccomp ./bench -run '^$' -benchtime 1x`.
+
+A run whose generator was over 2 ms late at p99 is void: by the main job's rule, it says nothing about waits.
+
+## The peak at 8 GiB
+
+`-bench 'Peak$' -state-mib 8192 -length 12s`, at `session`, just after the import. The new commit is 3d7cef47.
+0.4.0's first run had a noisy host, and was stopped after 220 s with no figures. **All five others are void.**
+
+| | 0.4.0 (d08790f1) | New | Target |
+|---|---|---|---|
+| A write's median excess | –, 14.3, 12.4 | 8.1, 9.6, 8.2 | 4 |
+| Its p99 | –, 90, 124 | 71, **165,** 80 | the next row + 10 |
+| The bare app's p99 | –, 5.4, 5.4 | 4.7, 5.7, 5.4 | |
+| A read's median wait | –, 1.6, 1.6 | 1.5, 1.4, 1.5 | 1.2 |
+| Its p99 | –, 10.4, 10.4 | 9.6, **17.5,** 8.7 | 5 |
+| Cuts a second | –, 240, 243 | 502, 514, 509 | |
+| CPU for each request, in µs: the app | –, 422, 411 | 411, 395, 412 | |
+| The primary's node | –, 576, 562 | 544, 526, 552 | |
+| With its flusher, as a multiple of the app's | –, 1.44, 1.44 | 1.34, 1.35, 1.36 | 0.7 |
+| The nearest backup's node | –, 124, 122 | 129, 105, 107 | half |
+| Bytes to it, as one part in | –, 54.1, 54.1 | 52.3, 53.0, 53.4 | 40 |
+| The generator's p99 lateness | –, 2.8, 3.4 | 4.8, 4.6, 2.7 | 2 |
+| The deploy, in s | 115, 116, 112 | 110, 111, 115 | |
+| The host withheld the processors, in s, here and in the next section | **311,** 19, 16 | 12, **75,** 13 | |
+
+Only the target for bytes is met, and no promise was broken. **A write's p99 is five to ten times [what it is at 1 GiB](speed-beside-0.4.0.md#capacity-and-peak-timed-again),** where it is 15 to 16 ms.
+The cause was not looked for. The three nodes share one disk, which had just taken their copies. This benchmark has no `linearizable` and no archive, so neither was timed.
+
+## 20,000 requests a second
+
+`-bench 'HighRate$' -state-mib 1024 -length 8s`, straight after each run above. A fifth of the requests are writes, and ∞ means that over 1% had no answer.
+The command was stopped after 180 s, so `session`, which comes last, has figures in only two runs. **Every replicated run is void.**
+
+| | 0.4.0 | New |
+|---|---|---|
+| **Bare:** p99 excess of reads | ∞, 27, 37 | 37, 3,451, 21 |
+| Of writes | ∞, 43, 37 | 57, ∞, 32 |
+| The generator's p99 lateness | 8.8, 2.4, 2.9 | 2.2, 8.6, 1.9 |
+| **`linearizable`:** median excess of reads | 76, 21, 25 | 25, 36, 36 |
+| Of writes | 12,154, 6,612, 4,337 | 3,136, 4,382, 4,510 |
+| p99 of either | ∞, ∞, ∞ | ∞, ∞, ∞ |
+| The generator's p99 lateness | 14, 5, 11 | 13, 26, 21 |
+| **`session`:** median excess of reads | | 13, 14, – |
+| Of writes | | 3,231, 4,047, – |
+| p99 of either | | ∞, ∞, – |
+| The generator's p99 lateness | | 16, 17, – |
+
+**The target is missed.** The bare app kept up in the four runs with a quiet host, and Driftwell in none. The load has about 3,900 writes a second,
+and [the highest rate of writes](speed-beside-0.4.0.md#capacity-and-peak-timed-again) on such a machine is 3,000 to 3,500 with no reads at all. No run that ended reported a broken promise. No failover was made at this rate.
+
+## 64 GB
+
+It was not run, so [the one earlier run](large.md) stands. The deploys above took 14 s for each GiB, at which rate 60 GiB would take 14 minutes before any load.
