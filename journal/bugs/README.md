@@ -869,3 +869,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An overload stopped all deliveries of queued writes](an-overload-stopped-all-deliveries.md)
 - [Dozing services fled from strain, and an idle fleet never came to rest](dozing-services-fled-from-strain.md)
 - [Planners took a busy node's queues for distance](planners-took-queues-for-distance.md)
+- [A forked test held a port](a-forked-test-held-a-port.md)

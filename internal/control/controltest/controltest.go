@@ -12,12 +12,15 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/etcd"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -64,10 +67,23 @@ func (c *Cluster) Start(member int) {
 	config.Credentials, err = credentials.LoadNode(config.Credentials.Dir) // a new process knows only its disk
 	testkit.Check(c.t, err)
 	c.stops[member] = testkit.Run(c.t, func(ctx context.Context) {
-		if err := etcd.Run(ctx, config); err != nil {
+		if err := runBesideForks(ctx, config); err != nil {
 			c.t.Errorf("%s: %v", config.Name, err)
 		}
 	})
+}
+
+// runBesideForks tries again for a few seconds if a port is taken. A child that another test has just forked,
+// as [testkit.KnownBug] does, keeps a closed listener open until its own program begins.
+func runBesideForks(ctx context.Context, config etcd.Config) error {
+	const tries, pause = 100, 50 * time.Millisecond
+	for try := 1; ; try++ {
+		err := etcd.Run(ctx, config)
+		if !errors.Is(err, syscall.EADDRINUSE) || try == tries {
+			return err
+		}
+		notify.Sleep(ctx, pause)
+	}
 }
 
 // Stop stops a member, and keeps its disk.
