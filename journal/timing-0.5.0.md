@@ -6,6 +6,44 @@ Each command follows `go test -tags seccomp ./bench -run '^$' -benchtime 1x`.
 
 A run whose generator was over 2 ms late at p99 is void: by the main job's rule, it says nothing about waits.
 
+## Short days against 0.4.0
+
+`-bench MainJob/LEVEL -length 90s -state-mib 256 -settled`. The new commit is 119d1519. Each run played the three days below, one after another.
+The load is the full one, but two faults and the moves fill much of so short a day, so it compares commits and cannot meet the targets for waits. **No promise was broken.** Figures of void days are in brackets.
+
+| | 0.4.0 (d08790f1) | New |
+|---|---|---|
+| **The reference day at `session`:** score | 523, 455, 449 | 422, 500, (443) |
+| Mean wait | 45.0, 44.5, 43.7 | 39.9, 37.5, (37.5) |
+| of which network time | 31.9, 30.3, 31.2 | 25.6, 25.4, 24.9 |
+| Slower of the two failovers | 1,044, 1,406, 1,028 | 1,043, 905, 980 |
+| Longest stop for a move | 243, 299, 308 | 309, 276, 369 |
+| Unanswered | 1, 3, 5 | 4, 4, 1 |
+| The generator's p99 lateness | 1.90, 1.90, 1.52 | 1.71, 1.65, **2.09** |
+| **At `linearizable`,** without leases: score | 416, (520), (9,092) | (536), 531, 475 |
+| Mean wait | 106.1, (104.8), (237.2) | (112.8), 113.3, 104.8 |
+| of which network time | 71.1, 72.0, 72.1 | 72.3, 71.9, 72.2 |
+| Slower of the two failovers | 1,054, 952, 1,930 | 878, 1,351, 1,014 |
+| Longest stop for a move | 193, 362, 222 | 280, 442, 324 |
+| Unanswered | 0, 2, **91** | 4, 3, 0 |
+| The generator's p99 lateness | 1.92, **2.36, 80.3** | **2.09,** 1.68, 1.67 |
+| **`-day 91733` at `session`:** score | (326), 231, 284 | 222, 173, 152 |
+| Mean wait | (47.4), 40.0, 43.6 | 46.3, 43.6, 43.6 |
+| of which network time | 31.1, 28.1, 31.1 | 27.5, 26.1, 27.6 |
+| Slower of the two failovers | 1,541, 1,343, 1,359 | 1,658, 1,314, 1,397 |
+| Longest stop for a move | 271, 235, 258 | 258, 303, 277 |
+| Unanswered | 2, 2, 4 | 1, 2, **14** |
+| The generator's p99 lateness | **2.13,** 1.50, 1.53 | 1.81, 1.56, 1.49 |
+| **In all three:** CPU seconds, with the generator's | 4,809, 4,718, 4,579 | 4,664, 4,282, 4,274 |
+| The host withheld the processors, in s | 104, 24, **250** | 59, 11, 51 |
+
+A reference day has 410,000 requests, and the generated one 520,000. No move failed an attempt. Every unanswered request was a write that a fault left in doubt, or one with no key whose connection it broke,
+except for 79 in 0.4.0's third day at `linearizable`, in the run with the noisiest host.
+
+- **At `session` the reference day's mean is 16% lower,** by the medians, and the ranges do not meet. Nearly all of that is network time. The score has not changed: Europe's writes set it in five days of six.
+- **At `linearizable` nothing was gained.** The new mean was 7 ms worse in two runs of three, and the score 60 to 115 ms worse than on 0.4.0's only day that counts.
+- **On the generated day the score is lower in every run, and the mean is no better.** Its seed was new. Its demand swings, and the best single site would give about 24 ms of network time, so both commits do worse than a primary that stays there and meets no fault.
+
 ## The peak at 8 GiB
 
 `-bench 'Peak$' -state-mib 8192 -length 12s`, at `session`, just after the import. The new commit is 3d7cef47.
