@@ -178,3 +178,52 @@ The bare container's writes show no excess, since their floor includes a voter's
 **The question for separate machines.** An absent copy is now waited for, and a strained heir hands back ([how](after-a-failover.md)). The simulation could not show that this lowers the score, and one machine cannot hold five copies of 8 GiB.
 What does the day score now, at `session`, at `linearizable`, and with leases, which have not been played since 0.3.0? And do the swings and the flash crowd meet their targets at full size?
 Each needs the main job's twelve machines and one for its clients. The three run side by side, so that they and the bare container share an hour.
+
+One day of each kind, at 04b2055a, on forty virtual machines of 8 cores. Each machine could send 1 Gbit/s to each other site, so a site could send twice the job's limit. All six faults came within 13 ms of their time.
+The machines that timed leases may have shared hosts, which a real cluster must rule out.
+
+**All four runs are void, and the day is not won.** The hosts withheld a tenth of all the machines' time, and 13 to 56% of the clients'. That was not these clusters' own doing: with only seven machines at work, four still lost 16 to 29%.
+
+| | Bare | `session` | `linearizable` | With leases |
+|---|---|---|---|---|
+| Promises broken | 0 | 0 | 0 | 0 |
+| Requests with no answer, or in doubt | 0 | 0 | 24 | 271 |
+| The generator's p99 lateness, in ms | 3.0 | 2.6 | 2.9 | 12.6 |
+| Withheld from the clients' machine | 13% | 15% | 20% | **56%** |
+| Mean wait, in ms | 89.4 | 27.1, or 0.30× | 67.0, or 0.75× | 80.1, or 0.90× |
+| Its network time | | 14.0 | 39.5 | 40.1 |
+| Its excess away from faults and moves | | 11.9 | 24.6 | 29.9 |
+| **Score,** in ms | 46 | **307** | **238** | **460** |
+| p99 excess of reads: Asia; Europe; America | 9; 22; 10 | 54; 82; 36 | 72; 143; 72 | 100; 147; 75 |
+| Of writes | 4; 46; 7 | 170; **307**; 129 | 156; 223; **238** | 188; **460**; 108 |
+| Writes resume after the power loss; the cut-off, in s | | 1.1; 1.0 | 1.0; 1.1 | 1.5; 0.9 |
+| Moves, and their longest stop | | 4; 385 ms | 4; 363 ms | 6; 384 ms |
+| Attempts that failed around a move | | **3,821** | 0 | 0 |
+| Full copies begun | | 5 | 5 | 5 |
+
+| Mean, in ms | Excess | Far copy | Sent late | Retrying | Client's trip | Forwarding | Queue | App | Commit |
+|---|---|---|---|---|---|---|---|---|---|
+| **`session` reads:** typical | 5.3 | 0 | 0.2 | 0 | 3.3 | 0.8 | 0.1 | 0.8 | 0 |
+| The slowest 1% | 112 | **29** | 0 | 1 | 15 | 24 | **36** | 5 | 2 |
+| **`session` writes:** typical | 13.4 | | 0.3 | 0 | 3.9 | 1.5 | 0.7 | 1.4 | **5.6** |
+| The slowest 1% | 938 | | 0 | **632** | 8 | 77 | 110 | 32 | 79 |
+| **`linearizable` reads:** typical | 17.7 | 0 | 0.3 | 0 | 4.3 | 4.3 | 1.0 | 1.4 | **6.5** |
+| The slowest 1% | 160 | 0 | 0 | 4 | 22 | **114** | 8 | 3 | 9 |
+| **`linearizable` writes:** typical | 21.7 | | 0.4 | 0 | 4.5 | 2.9 | 1.5 | 2.3 | **10.2** |
+| The slowest 1% | 374 | | 0 | **103** | 13 | 68 | **100** | 18 | 71 |
+| **Reads with leases:** typical | 23.2 | 0 | 1.5 | 0 | **12.5** | 4.9 | 0.7 | 1.3 | 2.4 |
+
+### What it says
+
+1. **The planner's faults are gone.** No copy began in a cut-off, no working copy was given up for an absent one, and no primary stopped at New York on its way to Paris. Five copies were begun, against eight.
+   At `session`, 1% of the slowest writes were due within a minute of a fault, against 69%. But that heir's host was calm, and the rest of the day was far worse, so this shows no gain in the score.
+2. **A starved continent set the score at `session`.** From 790 to 890 s, hosts withheld 34% from the primary, 27% from its near voter, and 21% from the one other machine in Europe. The voter was also being given the lost copy.
+   The primary began to refuse writes, and fled across the Atlantic. Its successor refused more for 8 s, and the writes' p99 in those ten seconds was 7.5 s.
+3. **At `linearizable` it was starved hosts at two peaks.** After the power loss the near voter lost 40%, and the heir 16%. Later the second heir lost 37%, and left only after 40 s of that.
+4. **The day's first ten seconds are always among its worst,** with a p99 for writes of 0.9 to 1.8 s. The day begins at Asia's peak, on a primary that has just been deployed with a cold cache. At `session` the first tenth has a fifth of the slowest requests.
+5. **Leases took a read's wait for a quorum from 10.4 to 2.0 ms in Asia,** and from 4 to 6 ms to under 3 elsewhere. That day's clients were so starved that nothing else can be read from it.
+   Its power loss struck two seconds after a flight from a starved host, and left only that host to take over. Nearly all its unanswered requests were due in the eight seconds around that.
+6. **The bare container scored 46 ms here, and 3.9 on the calmer hosts before.** So a target of 10 ms above it cannot be judged on hosts that other tenants load. Driftwell feels them more: a write needs the client's, a gateway's, the primary's and a voter's machine to be running, where the bare app needs one.
+
+**What is left to try.** On calm hosts the steady p99 of 15 to 30 ms is the limit, and only a cheaper commit can lower that. On starved ones, only headroom helps: the primary needs nearly four of its eight cores at the peak, and its node takes 1.3 to 1.6 times what the app does.
+Warming a deployed primary's cache before it takes requests would cure the start, at the price of a slower deploy.
