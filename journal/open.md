@@ -223,7 +223,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ## Placement and the main job
 
 - **With every host withholding 10%, writes' p99 excess is 108 to 127 ms,** against a target of 100 ([the runs](starved-machines.md#what-it-gains)). A primary whose writes alone fill its machine still forwards its own clients' reads.
-- **The reference day misses its score and its means** ([the figures](../docs/performance.md#a-whole-day), and [their causes](main-job.md#after-the-rule-for-fleeing)).
+- **The reference day misses its score and its means** ([the figures](../docs/performance.md#a-whole-day), and [their causes](where-the-time-goes.md#after-the-work-on-failovers)).
+  A primary that starts cold at the peak, on a host that withholds a third, can refuse writes for over a minute, and the planner begins copies meanwhile.
 - A `.env` file whose lines end in CR alone is read as one value. A spec refuses `TRUE`. A malformed `--requests` file gives an error that names a Go type.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](earlier-figures.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.

@@ -259,7 +259,8 @@ These ran on seven cores of a machine whose load was mostly 150 to 260 on 32. A 
 Not run: `soak`, `soak-placement`, `soak-deploys`, `soak-disks` and the other soaks. The tests that upgrade archives and instances are new.
 
 **The queue.** A replay of seed 3177069264 that listed each holder showed no delivery for 40 s. With the fix, its backlog kept shrinking, but by only about four copies a second,
-since the live load alone overloaded the app. That replay was stopped after 11 minutes, in its second storm's backlog, so neither failed seed has passed whole.
+since the live load alone overloaded the app. That replay was stopped after 11 minutes, in its second storm's backlog, so neither failed seed had passed whole.
+Both then passed at 8d5db644, in 160 s each, with five cores to a cluster. Their apps were presumably not overloaded there, so only the fix's own test covers the stall.
 The first guess blamed the test alone: clients that were still retrying got up to 150 more 202s after it had taken its first count. That is true too, and would outweigh so slow a delivery.
 So `DrainQueue` now demands that the queue shrinks from the last 202 on.
 
