@@ -303,6 +303,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
   [Eight of its tests at once need more than a third of a core](bugs/closes-queued-in-a-starved-process.md) under the race detector.
 - **`TestThePrimaryFollowsACrowdAndSaysWhy/session` once left 6 requests unanswered,** with three clusters and other tests on three cores. The checker passed, and the planner's steps were the usual ones. The clients' record was not kept. [On one core it repeats](bugs/requests-went-unanswered-in-two-tests.md), because the test's own clients starve.
+- **`operator faults` fails in the emulated guests of `make stock-kernels`,** where [an app takes longer to start than a gateway waits](stock-kernels.md#the-run-before-050).
 - **`soak-limps` fails at seed 2271099167 on a busy machine,** where its load overloads the `renames` app: [closing reads time out, and the checker rejects a documented `no-answer`](soak.md#before-version-050).
 - **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-runs-at-df8a52f8).
 - **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.
@@ -323,7 +324,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 
 ## The last check of the promises
 
-At 3d7cef47, 181 of the 182 scenarios held in one run, and `overload` served too few writes on starved cores. Each of nineteen new ones has held at least once since.
+At 8d5db644, all 201 scenarios held in one run. In an earlier one, `overload` had served too few writes on starved cores.
 [The journal](independent-check.md#the-check-of-050) has the runs, the two bugs that they found, and what was not run. These are left:
 
 - A service that is nearly all of its node's CPU is not shed even for a full disk. It leaves only when that disk refuses writes.

@@ -56,3 +56,14 @@ The tests under memory pressure are slow on one CPU, where the loop that reclaim
 A wrong guess: that a thread of low priority was holding Go's only processor. With four processors it was still unfinished after 8 minutes.
 
 A dev cluster of three sites passed once on each kernel, and then failed on both when the host was busier: three nodes and three members of the catalog on one emulated CPU lost touch. The guests' tutorial now has two sites, and so one member.
+
+## The run before 0.5.0
+
+All 451 jobs ran on each kernel at f913e234, in twelve guests, in 43 minutes on a busy machine. **On each, 449 passed.** Six tests skipped themselves for want of Linux 6.2 or 6.17, and the list of skips now foresees them.
+
+- **`operator tenants`** still expected a sleeping app to be gone, though it now dozes. It now demands the event of the app's stop, and then the doze. It passed on both kernels at 8d5db644.
+- **`operator faults` fails on both, in two runs of two.** After a kill or a restart of the primary's node, one request got 503. No answer was wrong, and the later checks of the state passed.
+  The next primary's app took 20 to 54 s to start, and a gateway waits 20. In the longest case its flusher twice failed to start within its 10 s. The job stops there, so its check after a reboot did not run.
+
+It is likely the emulation, which has one CPU for three nodes. Without it, a first container takes 59 to 68 ms, against 53 to 57 at 0.4.0. That release's own job failed here too, even at its deploy, but on a far busier machine.
+So a regression is not ruled out, and the test's limits are unchanged.

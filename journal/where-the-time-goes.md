@@ -227,3 +227,34 @@ The machines that timed leases may have shared hosts, which a real cluster must 
 
 **What is left to try.** On calm hosts the steady p99 of 15 to 30 ms is the limit, and only a cheaper commit can lower that. On starved ones, only headroom helps: the primary needs nearly four of its eight cores at the peak, and its node takes 1.3 to 1.6 times what the app does.
 Warming a deployed primary's cache before it takes requests would cure the start, at the price of a slower deploy.
+
+### Swings, crowds and a generated day
+
+These followed on the same machines, at 64bb04bb, with 8 GiB and the full load. They are single runs, and all are void: their generators were 2.6 to 7.5 ms late. No promise was broken.
+
+| `-bench Swing` | `session` | `linearizable` | Target |
+|---|---|---|---|
+| Copies begun in any ten minutes after the first swing | 1 | 1 | 1 |
+| Mean wait, in ms | 297 | 259 | |
+| Against the best fixed placement's network time | **11.7×** | **2.2×** | 1.1× |
+| Requests with no answer | **16,019** | **896** | 0 |
+| Moves; their longest stop; attempts that failed around them | 7; 375 ms; 94,816 | 5; 359 ms; 71,484 | |
+
+**Both collapsed in their first minute, before any swing.** The load begins at its peak, on a cold primary, whose host withheld 36 and 26%. It fled to Seoul after 4 and 19 s, where the cache was colder, and the host withheld 36 and 14%.
+Requests were refused until 86 and 58 s. Meanwhile the planner began two full copies, 4 to 7 s in, and Asia had no other copy to send them from. So these runs say little about swings, and show that a cold start at the peak on starved hosts still collapses.
+To try: begin no optional copy while the primary refuses requests, and warm a new service's primary and its standby at the deploy.
+
+| `-bench FlashCrowd` | `session` | `linearizable` | Target |
+|---|---|---|---|
+| From the crowd to the start of its copy | 2.8 s | 4.2 s | |
+| The copy | 114 s | 167 s | |
+| From its end until the primary is there | 8.6 s | 8.2 s | 10 s |
+| From a crowd beside a copy until the primary is there | 9.4 s | 8.7 s | 30 s |
+| The longest stop for a move | 414 ms | 382 ms | 500 ms |
+| Attempts that failed around the two moves | **1,786** | 0 | 0 |
+
+All their requests were answered. Why the attempts failed at `session` was not traced.
+
+**A generated day,** `-day 91237` at `session`, had plateaus of demand and 5.7 million requests. Nothing was tuned to it. Hosts withheld 3 to 9% from the nodes over the day, and 14% from the clients.
+Its mean was 33.8 ms, of which 21.0 were network time. That is 0.36× the bare container's 93.4, against a target of 0.30. It scored 358 ms, by Asia's writes, where the bare container scored 14.
+Three of its nine moves were flights from stalled hosts, and 2,038 attempts failed around the moves. Writes resumed 1.0 and 1.2 s after the faults. Of the slowest reads, 96% were due in the day's first tenth, and nearly all of those had no near copy yet.
