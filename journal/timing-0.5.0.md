@@ -44,6 +44,40 @@ except for 79 in 0.4.0's third day at `linearizable`, in the run with the noisie
 - **At `linearizable` nothing was gained.** The new mean was 7 ms worse in two runs of three, and the score 60 to 115 ms worse than on 0.4.0's only day that counts.
 - **On the generated day the score is lower in every run, and the mean is no better.** Its seed was new. Its demand swings, and the best single site would give about 24 ms of network time, so both commits do worse than a primary that stays there and meets no fault.
 
+## Short days against the baseline
+
+The same command, on the reference day, for `session`, `linearizable` and `bare` in each run. The new commit is 86a84342. **No promise was broken.**
+The baseline ran its own benchmark, since today's did not get through its set-up with that program in one trial of two minutes on a crowded machine. So its clients are patient, and its generator is older.
+**All the baseline's days are void,** even the third, whose host was quiet. So is the new commit's first at each level.
+
+| | Baseline (610bb50) | New | Target for a whole day |
+|---|---|---|---|
+| **`session`:** score | (6,014), (∞), (841) | (**4,974**), 533, 430 | the bare score + 10 |
+| Mean wait | (108), (735), (81) | (66.7), 39.7, 39.0 | |
+| Against the bare container's | (1.18), (8.01), (0.88) | (0.75), 0.45, 0.44 | 0.18 |
+| Slower of the two failovers | 1,741, 1,931, 1,710 | 1,189, 1,000, 997 | about 2,080 |
+| Longest stop for a move | 296, 334, 224 | 206, 360, 283 | 500 |
+| Unanswered | 54, 3,076, 29 | **77,** 8, 0 | |
+| The generator's p99 lateness | 5.23, 71.5, 2.47 | 9.54, 1.71, 1.61 | 2 |
+| **`linearizable`:** score | (2,594), (1,231), (1,040) | (509), 567, 438 | the bare score + 10 |
+| Mean wait | (195), (169), (163) | (117.6), 115.2, 118.3 | |
+| Against the bare container's | (2.12), (1.85), (1.77) | (1.32), 1.29, 1.33 | 0.55 |
+| Slower of the two failovers | 2,125, 1,754, 2,073 | 1,014, 1,139, 1,001 | about 2,080 |
+| Longest stop for a move | 513, 376, 375 | 315, 386, 291 | 500 |
+| Unanswered | 34, 19, 24 | 4, 0, 3 | |
+| The generator's p99 lateness | 4.42, 11.5, 2.61 | 2.62, 1.97, 1.76 | 2 |
+| **Bare:** score | (235), (276), (292) | 34, 32, 33 | |
+| Mean wait | (92.1), (91.7), (91.8) | 89.1, 89.0, 88.8 | |
+| The generator's p99 lateness | 5.66, 5.50, 6.38 | 1.06, 0.93, 0.87 | 2 |
+| **In all three:** CPU seconds, with the generator's | 4,015, 3,890, 3,808 | 3,404, 3,344, 3,264 | |
+| The host withheld the processors, in s | **352, 487,** 8 | **291,** 61, 8 | |
+
+Only the third runs had an equally quiet host. There the new score is about half the baseline's at both levels, and the mean is 52% and 27% lower.
+Some of that may be the benchmark's, since the bare container's own score differs ninefold between the two. No move failed an attempt.
+
+- **In the new commit's noisy run, 33 requests at `session` had no answer that no fault explains,** and Europe's writes had a p99 of 5 s. The cause was not looked for.
+- **At `linearizable` this commit's mean is 115 to 118 ms, where 119d1519 had 105 to 113** on another machine. Network time was 73 to 77 ms against 72, so the plan differed too. The two were not run in turn.
+
 ## The peak at 8 GiB
 
 `-bench 'Peak$' -state-mib 8192 -length 12s`, at `session`, just after the import. The new commit is 3d7cef47.
@@ -66,7 +100,7 @@ except for 79 in 0.4.0's third day at `linearizable`, in the run with the noisie
 | The deploy, in s | 115, 116, 112 | 110, 111, 115 | |
 | The host withheld the processors, in s, here and in the next section | **311,** 19, 16 | 12, **75,** 13 | |
 
-Only the target for bytes is met, and no promise was broken. **A write's p99 is five to ten times [what it is at 1 GiB](speed-beside-0.4.0.md#capacity-and-peak-timed-again),** where it is 15 to 16 ms.
+Only the target for bytes is met, and those five broke no promise. **A write's p99 is five to ten times [what it is at 1 GiB](speed-beside-0.4.0.md#capacity-and-peak-timed-again),** where it is 15 to 16 ms.
 The cause was not looked for. The three nodes share one disk, which had just taken their copies. This benchmark has no `linearizable` and no archive, so neither was timed.
 
 ## 20,000 requests a second
