@@ -334,4 +334,4 @@ At 8d5db644, all 201 scenarios held in one run. In an earlier one, `overload` ha
 ## A test that failed once
 
 `TestACutVisitsOnlyTheOpenFilesThatHaveChanged` timed out in one full run at 8c3f745e, while it waited for idle files to rest. It had passed in the run before, on the same product code. No cut was found to differ from the app's files.
-It is not traced. Either the mount's watch on files did not start, or more than two of them shared a flag with other tests' busy files. Next: have the test print the mount's log, and the number of files that it still flushes.
+It is not traced. The mount's watch may not have started, or more than two files may have shared a flag with busy ones. Or the kernel kept skipping the watch's program beside a test that writes without a pause, and each skip wakes every file. Next: have the test print the mount's log, and the number of files that it still flushes.
