@@ -7,6 +7,9 @@ It had also given up a working copy after the power loss, and had stopped at New
 
 ## An absent copy is waited for
 
+**This wait was taken out again; 8d7ea4ad has it.** It failed two tests that demand a replacement within ten seconds, and neither the simulation nor [three real days](where-the-time-goes.md#after-the-work-on-failovers) showed a gain in waits.
+The figures below, and those days, include it. The other two changes stay.
+
 The planner cannot tell a cut-off from a loss. It began a replacement once doing without had cost the price of one copy, which took 3 or 4 s in the simulation. But such a replacement costs far more than that price.
 A working copy must make way and later be made again. And the only machine left at that site is the witness for which every commit now waits.
 

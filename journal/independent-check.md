@@ -331,4 +331,4 @@ Six runs of drafts failed by their own mistakes:
 **Not run:** `make promises-scale`, and any of the new scenarios on a program with a planted bug. Their rules do find the breaches that are planted in each record, but their claims have no such test.
 No scenario sheds for CPU or memory, fails a release that has called out, or interrupts a start that has taken its save into memory. Go tests cover those.
 
-**On the last code.** `make promises JOBS=18` at 8d5db644 took 18 minutes on 32 cores. **All 201 scenarios held,** with new seeds, over 2,874,438 attempts and 1,169 faults. No program of the product has changed since.
+**On the last code.** `make promises JOBS=18` at 8d5db644 took 18 minutes on 32 cores. **All 201 scenarios held,** with new seeds, over 2,874,438 attempts and 1,169 faults. Since then, only the planner's wait for an absent copy has been taken out.

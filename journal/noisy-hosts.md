@@ -84,8 +84,6 @@ Letting it flee to such a copy took the simulated mean at `linearizable` from 69
 
 ## A copy that is away
 
-This now holds only for a region's last copy. Any other [is waited for](after-a-failover.md).
-
 Dropping it after a few seconds would turn a cut-off of 20 s into 100 s without a copy. So it keeps its place, an idle copy makes room, and the replacement is called off if the node returns.
 That begins once doing without has cost a copy's whole price, which at the simulated peak takes under 10 s. The price of a false alarm is the idle copy, whose blocks stay on its disk for a day.
 On the reference day the cut-off of 20 s is such an alarm.

@@ -215,7 +215,7 @@ The machines that timed leases may have shared hosts, which a real cluster must 
 
 ### What it says
 
-1. **The planner's faults are gone.** No copy began in a cut-off, no working copy was given up for an absent one, and no primary stopped at New York on its way to Paris. Five copies were begun, against eight.
+1. **The planner's faults did not recur,** with a wait for absent copies that [has since been taken out](after-a-failover.md#an-absent-copy-is-waited-for). No copy began in a cut-off, no working copy was given up for an absent one, and no primary stopped at New York on its way to Paris. Five copies were begun, against eight.
    At `session`, 1% of the slowest writes were due within a minute of a fault, against 69%. But that heir's host was calm, and the rest of the day was far worse, so this shows no gain in the score.
 2. **A starved continent set the score at `session`.** From 790 to 890 s, hosts withheld 34% from the primary, 27% from its near voter, and 21% from the one other machine in Europe. The voter was also being given the lost copy.
    The primary began to refuse writes, and fled across the Atlantic. Its successor refused more for 8 s, and the writes' p99 in those ten seconds was 7.5 s.

@@ -859,7 +859,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One client that left kept an overload going](one-leaver-kept-an-overload-going.md)
 - [An app that became slower in an overload was held back for good](a-slower-app-was-held-back-for-good.md)
 - [A move put a service to sleep](a-move-put-a-service-to-sleep.md)
-- [A short cut-off cost a working copy](a-short-cut-off-cost-a-working-copy.md)
+- [A short cut-off cost a working copy](a-short-cut-off-cost-a-working-copy.md) (open)
 - [A deleted service's requests stayed on record](a-deleted-services-requests-stayed.md)
 - [A job made a bad release last for a minute](a-job-made-a-bad-release-last-a-minute.md)
 - [A wake into an overload collapsed](a-wake-into-an-overload-collapsed.md)

@@ -7,6 +7,4 @@ After a power loss it likewise gave up Seoul's copy, only to build it again a mi
 
 **Cause.** A replacement began once doing without had cost a copy's price, which at a peak takes seconds. That price left out the copy that made way, the load on the voter, and the chance that the node returns.
 
-**Fix.** While its region has another copy, an absent one is waited for until it counts as lost, and then gives up its own place ([the figures](../after-a-failover.md)).
-
-**Tests.** `TestAShortAbsenceCostsNoCopyWhileItsRegionHasAnother` and `TestABusyRegionsLostCopyMakesWayForItsOwnReplacement`.
+**Open.** Waiting for the absent copy cured it, but slowed the replacement of one that is really lost, and [was taken out](../after-a-failover.md).

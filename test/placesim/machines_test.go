@@ -122,6 +122,24 @@ func TestACopyThatLimpsForLongGoesOnceItsReplacementIsWhole(t *testing.T) {
 	}
 }
 
+func TestABusyRegionsLostCopyIsReplacedWithinSeconds(t *testing.T) {
+	for name, away := range map[string]time.Duration{"for good": time.Hour, "for a while": 40 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			day := asianPeak(nil, 0)
+			day.Outages = []placesim.Outage{{At: trouble, For: away}}
+			o := playTrouble(t, day)
+			added, dropped := o.Of(placement.AddCopy), o.Of(placement.DropCopy)
+			if len(added) != 1 || continent(added[0].Site) != asia || added[0].At > trouble+10*time.Second {
+				t.Fatalf("the copies were %v", added)
+			}
+			// The copy that returns is kept, and its replacement is called off.
+			if returned := away < time.Hour; continent(dropped[0].Site) != europe || returned != (len(dropped) == 2) {
+				t.Errorf("it dropped %v", dropped)
+			}
+		})
+	}
+}
+
 // playNoisyDays returns sums for nodes that are blind to their hosts, and for those that are not.
 func playNoisyDays(t *testing.T) (waits, starved, tails, moves, copies [2]float64) {
 	for seed := range uint64(4) {
@@ -175,6 +193,23 @@ func expectFewCopiesInSwings(t *testing.T, onHosts func(days.Day) placesim.Hoste
 		o, err := onHosts(day.WithRate(crowd(func(at time.Duration) int { return int(at/every) % 2 }))).Play()
 		if most := o.MostCopies(every, 10*time.Minute); err != nil || most > 1 {
 			t.Errorf("seed %d: the copies were %v (%v)", seed, o.Of(placement.AddCopy), err)
+		}
+	}
+}
+
+// Europe's sites are so close that, in network time, its second copy is worth less than Asia's.
+func TestABusyPrimaryIsNotLeftAloneWithItsRegionsReads(t *testing.T) {
+	const length, peak = 30 * time.Minute, 10 * time.Minute
+	curve := bench.ReferenceDay(length)
+	day := days.Day{World: days.Reference(), Seed: seed, Length: peak + 10*time.Second, StateBytes: 8 << 30}
+	for _, linearizable := range []bool{true, false} {
+		o, err := placesim.HostedDay{
+			Day:          day.WithRate(func(site int, at time.Duration) float64 { return curve(sites[site], at) }),
+			Linearizable: linearizable, Outages: []placesim.Outage{{At: peak, For: length}},
+			Withholds: func(int, time.Duration) float64 { return 0 },
+		}.Play()
+		if err != nil || o.MostCopies(peak, length) != 1 {
+			t.Errorf("with linearizable = %t, the steps were %v (%v)", linearizable, o.Steps, err)
 		}
 	}
 }

@@ -34,39 +34,6 @@ func stepsAfter(t *testing.T, from time.Duration, day placesim.HostedDay) places
 	return o.Outcome
 }
 
-func TestAShortAbsenceCostsNoCopyWhileItsRegionHasAnother(t *testing.T) {
-	for _, stateBytes := range []int64{1 << 30, 8 << 30} {
-		for _, share := range []float64{0.1, 0.4, 0.9} {
-			away := time.Duration(share * float64(placement.LostAfter(stateBytes)))
-			day := asianPeak(nil, 0)
-			day.Length, day.StateBytes = trouble+2*time.Minute, stateBytes
-			day.Outages = []placesim.Outage{{At: trouble, For: away}}
-			if o := stepsAfter(t, trouble, day); len(o.Steps) != len(o.Of(placement.Move)) {
-				t.Errorf("with %d bytes, an absence of %v led to %v", stateBytes, away, o.Steps)
-			}
-		}
-	}
-}
-
-func TestABusyRegionsLostCopyMakesWayForItsOwnReplacement(t *testing.T) {
-	asian := asianPeak(nil, 0)
-	asian.Outages = []placesim.Outage{{At: trouble, For: forGood}}
-	for name, day := range map[string]placesim.HostedDay{
-		"asia":                 asian,
-		"europe, session":      referenceDay(europesPeak+3*time.Minute, false),
-		"europe, linearizable": referenceDay(europesPeak+3*time.Minute, true),
-	} {
-		t.Run(name, func(t *testing.T) {
-			struck := day.Outages[0].At
-			o, due := stepsAfter(t, struck, day), struck+placement.LostAfter(day.StateBytes)+5*time.Second
-			added, dropped := o.Of(placement.AddCopy), o.Of(placement.DropCopy)
-			if len(added) != 1 || len(dropped) != 1 || added[0].Site != dropped[0].Site || added[0].At > due {
-				t.Errorf("the steps were %v", o.Steps)
-			}
-		})
-	}
-}
-
 // The second outage takes the heir, and so the region's last copy.
 func TestABusyRegionsLastCopyIsReplacedWithinSeconds(t *testing.T) {
 	const second = trouble + 20*time.Second

@@ -2,7 +2,6 @@ package placement
 
 // A copy whose node is away or ails may be well again before another could be made. So it is kept, and a
 // replacement begins beside it once doing without has cost as much as the replacement will.
-// See journal/after-a-failover.md.
 
 import (
 	"cmp"
@@ -21,20 +20,10 @@ func (n *Node) impairment() float64 {
 	return 0
 }
 
-// isCovered reports whether a site's copy is away, while another that answers serves its region. It is then waited
-// for until it is [Lost], and so gives up its own place. To begin sooner would cost a working copy its place, and load
-// the voter that stands in for the absent one, only to save a short trip for that time.
-func (s *survey) isCovered(site int) bool {
-	return s.holder[site].Away && s.Network.toNearest(site, s.ready) <= regionRTT
-}
-
 // mostImpaired returns the site whose only copy is missed most, or -1.
 func (s *survey) mostImpaired(future *prospects) int {
 	worst, most := -1, 0.0
 	for _, site := range s.expected {
-		if s.isCovered(site) {
-			continue
-		}
 		if share := s.holder[site].impairment(); share > 0 && s.second[site] == nil && len(s.expected) > 1 {
 			if missed := share * (future.cost(without(s.expected, site)) - future.cost(s.expected)); missed > most {
 				worst, most = site, missed
