@@ -5,7 +5,7 @@ const (
 	// Oldest is the version of the previous release. Its nodes can run beside this program's.
 	Oldest Cluster = 4
 	// Newest is this release's version. A new cluster starts at it.
-	Newest Cluster = 5
+	Newest Cluster = 6
 )
 
 // This table has a row for each thing that an earlier release would misread or drop: on the wire, in the catalog, in
