@@ -76,7 +76,8 @@ func (b bundle) mountLocal(config Config, u users) error {
 			return err
 		}
 	}
-	return unix.Mount("overlay", b.path("local"), "overlay", rootFlags, b.overlay("", layer))
+	// The node takes directories from here as root, so a link would lead into its own files.
+	return unix.Mount("overlay", b.path("local"), "overlay", rootFlags|unix.MS_NOSYMFOLLOW, b.overlay("", layer))
 }
 
 func (b bundle) mountLayer(layer Layer, u users) error {

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -125,6 +126,10 @@ func run(verb, arg string) {
 		fmt.Printf("%s%v\n", content, err == nil)
 	case "write":
 		check(os.WriteFile(arg, []byte("written "), 0o644))
+	case "link": // in place of whatever has the first of two paths
+		name, to, _ := strings.Cut(arg, " ")
+		check(errors.Join(os.Remove(name), os.Symlink(to, name)))
+		fmt.Println("linked")
 	case "call": // with arguments that no real call would accept
 		bad := ^uintptr(0)
 		_, _, errno := syscall.Syscall(uintptr(number), bad, bad, bad)
