@@ -330,8 +330,3 @@ At 8d5db644, all 201 scenarios held in one run. In an earlier one, `overload` ha
 - A service that is nearly all of its node's CPU is not shed even for a full disk. It leaves only when that disk refuses writes.
 - If the service has a sidecar that stays up, a release that exits and was not rehearsed keeps it down until `limits.start_timeout`.
 - When all nodes are stopped together under load, one can wait 30 s for its requests.
-
-## A test that failed once
-
-`TestACutVisitsOnlyTheOpenFilesThatHaveChanged` timed out in one full run at 8c3f745e, while it waited for idle files to rest. It had passed in the run before, on the same product code. No cut was found to differ from the app's files.
-It is not traced. The mount's watch may not have started, or more than two files may have shared a flag with busy ones. Or the kernel kept skipping the watch's program beside a test that writes without a pause, and each skip wakes every file. Next: have the test print the mount's log, and the number of files that it still flushes.

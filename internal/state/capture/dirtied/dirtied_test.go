@@ -62,3 +62,23 @@ func TestEveryChangedFileIsReportedOnceToEachOfItsWatches(t *testing.T) {
 		}
 	}
 }
+
+// Services that are mounted in turn get neighbouring devices, and all have low inodes.
+func TestNeighbouringMountsShareFewFlags(t *testing.T) {
+	const files, mounts, most = 256, 200, 2
+	own := map[uint32]bool{}
+	for inode := range uint64(files) {
+		own[flagOf(mounts, inode)] = true
+	}
+	for device := range uint32(2 * mounts) {
+		shared := 0
+		for inode := range uint64(files) {
+			if own[flagOf(device, inode)] {
+				shared++
+			}
+		}
+		if device != mounts && shared > most {
+			t.Errorf("%d files of device %d share a flag with one of device %d", shared, device, mounts)
+		}
+	}
+}

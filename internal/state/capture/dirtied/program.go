@@ -24,8 +24,9 @@ const (
 	wordShift, wordBits = 6, 64
 	// flagShift gives so many flags that of 10,000 watched files, few share one with a busy file.
 	flagShift = 3 * wordShift
-	// The multipliers are odd, and spread consecutive numbers evenly.
-	inodeMultiplier, deviceMultiplier uint64 = 0x9e3779b97f4a7c15, 0x3c6ef372fe94f82b
+	// The multipliers are odd, and spread consecutive numbers evenly. Neither may be near a small multiple of the
+	// other, or the files of neighbouring devices would share flags.
+	inodeMultiplier, deviceMultiplier uint64 = 0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f
 	// minorBits is how much of the kernel's number for a device is its minor.
 	minorBits = 20
 )
