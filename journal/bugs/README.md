@@ -871,3 +871,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Planners took a busy node's queues for distance](planners-took-queues-for-distance.md)
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
+- [Instances inherited a command's consent](instances-inherited-consent.md)

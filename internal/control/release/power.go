@@ -23,6 +23,21 @@ type Layers struct {
 	ErasesOld bool `json:"erases_old,omitempty"`
 }
 
+// Consent is what a command has allowed for the data that existed when it was given. The zero Consent allows nothing.
+type Consent struct {
+	Forced bool
+	Layers Layers
+}
+
+// Consent returns that of the command which made the release.
+func (r Release) Consent() Consent { return Consent{r.IsForced(), r.Layers} }
+
+// With returns the request with just that consent.
+func (r Request) With(c Consent) Request {
+	r.Forced, r.Layers = c.Forced, c.Layers
+	return r
+}
+
 // IsValid reports whether p is one of the three.
 func (p Power) IsValid() bool { return p == Stop || p == Start || p == Restart }
 

@@ -133,7 +133,8 @@ func TestAForcedSecretForcesNoOtherCodeOnAnInstance(t *testing.T) {
 		})
 		service = next.Promote(number)
 		for image, forced := range map[string]bool{"refused": true, "earlier": false} {
-			_, got, err := release.Found(deploy("1", image), now).Begin(release.Inherit(service.Current()), now)
+			request := release.Inherit(service.Current()).With(service.Current().Consent())
+			_, got, err := release.Found(deploy("1", image), now).Begin(request, now)
 			if err != nil || got.Request != requestID || got.Forced != forced {
 				t.Errorf("the %s change gives an instance with the %s image %+v, %v", requestID, image, got, err)
 			}
@@ -173,5 +174,18 @@ func TestARecoveredInstanceThatLostOnlyItsRestartIsOnItsServicesRelease(t *testi
 	service.Spec.Stopped = true
 	if b.Recover("recover", 2, service.Spec, now).KeepingOrigin(b).Current().Origin() == "1" {
 		t.Error("a stopped instance passes for one on a release that runs")
+	}
+}
+
+func TestARestartChangesNoLayerOfAnInstanceWithOtherCode(t *testing.T) {
+	both := release.Layers{Fresh: true, ErasesOld: true}
+	_, restart, err := release.Found(deploy("1", "new"), now).Begin(
+		release.Request{ID: "2", Power: release.Restart, Layers: both}, now)
+	testkit.Check(t, err)
+	for image, want := range map[string]release.Layers{"new": both, "old": {}} {
+		request := release.Inherit(restart).With(restart.Consent())
+		if _, got, err := release.Found(deploy("0", image), now).Begin(request, now); err != nil || got.Layers != want {
+			t.Errorf("an instance with the %s image got %+v, %v", image, got.Layers, err)
+		}
 	}
 }

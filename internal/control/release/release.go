@@ -155,11 +155,10 @@ type Request struct {
 func (r Release) Origin() string { return cmp.Or(r.Repeats, r.Request) }
 
 // Inherit returns the request by which an instance takes on a release of its service. That has had its rehearsal,
-// so an instance needs its own only if it will have no trial start.
+// so an instance needs its own only if it will have no trial start. The request has none of the command's [Consent].
 func Inherit(r Release) Request {
 	return Request{
-		ID: r.Request, Reason: r.Reason, Code: &r.Code, Set: r.Secrets, Forced: r.Forced, Inherited: r.Number,
-		Layers:      r.Layers,
+		ID: r.Request, Reason: r.Reason, Code: &r.Code, Set: r.Secrets, Inherited: r.Number,
 		Unrehearsed: r.Unrehearsed || !r.Spec.Stopped,
 	}
 }
@@ -399,6 +398,8 @@ func (r Request) after(current Release) (Release, error) {
 	next.Forced = next.IsForced() && !bringsCodeAlong
 	if r.Inherited == 0 {
 		maps.Copy(next.Secrets, current.Secrets)
+	} else if !next.Equal(current.Code) { // The command spoke of the layers of other code.
+		next.Layers = Layers{}
 	}
 	maps.Copy(next.Secrets, r.Set)
 	for _, name := range r.Unset {

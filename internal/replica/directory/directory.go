@@ -213,6 +213,9 @@ func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error)
 	if isClaim := outcome.Swapped && p.Known.State == catalog.Deleted; isClaim && d.isSuperseded(outcome.Record) {
 		return catalog.Outcome{}, errStale
 	}
+	if err := t.noteLatecomer(d.cfg.Store.Releases().History, stored, outcome.Record); err != nil {
+		return outcome, err
+	}
 	if err := d.noteRelease(t, stored.ID, outcome.Record); err != nil {
 		return outcome, err
 	}

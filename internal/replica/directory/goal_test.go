@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -19,6 +20,7 @@ type family struct {
 	service   release.History
 	instances map[string]release.History
 	stored    sweep
+	late      latecomers
 	rng       *rand.Rand
 }
 
@@ -56,6 +58,7 @@ func (f *family) sweep(t *testing.T) Standing {
 			return s.standing
 		}
 		next := s.tasks[f.rng.IntN(len(s.tasks))]
+		next.request = s.goal.requestFor(next, f.late)
 		if succeeded := f.ask(next); next.onlyPower {
 			powered[next.key] = succeeded
 		} else if !succeeded {
@@ -143,5 +146,44 @@ func TestAHaltedSweepStartsAnInstanceAlone(t *testing.T) {
 	next, _ := halted.taskFor("ada", catalog.Publication{Origin: "older", Spec: spec.Spec{Stopped: true}})
 	if request := next.request; request.Power != release.Start || !request.Alone || request.Code != nil {
 		t.Errorf("the request is %+v", request)
+	}
+}
+
+func TestNoConsentReachesAnInstanceThatIsRestoredAfterItsCommand(t *testing.T) {
+	declared := testkit.Must(spec.Parse("", []byte("name: a\nimage: a\nport: 1\nstate: /data\ninstances: {key: host}")))
+	recordOf := func(h release.History, incarnation id.Incarnation) catalog.Service {
+		return catalog.Service{
+			ID: id.Service{Name: id.InstanceOf("a", "ada"), Incarnation: incarnation}, State: catalog.Ready,
+			Publication: catalog.Publication{Origin: h.Current().Origin()},
+		}
+	}
+	for _, command := range []release.Request{
+		{ID: "fresh", Power: release.Restart, Layers: release.Layers{Fresh: true, ErasesOld: true}},
+		{ID: "forced", Code: &release.Code{Spec: declared, ImageDigest: "other"}, Forced: true},
+	} {
+		first := release.Found(release.Request{ID: "first", Code: &release.Code{Spec: declared}}, time.Time{})
+		old := release.Found(release.Inherit(first.Current()), time.Time{})
+		f := &family{service: first, instances: map[string]release.History{}, rng: rand.New(rand.NewPCG(1, 0))}
+		for _, key := range keys {
+			f.instances[key] = old
+		}
+		expect := func(when string, want release.Consent) {
+			f.sweep(t)
+			if has := f.instances["ada"].Current(); has.Request != command.ID || has.Consent() != want {
+				t.Errorf("%s, the instance has %s with %+v; want %s with %+v", when, has.Request, has.Consent(), command.ID, want)
+			}
+		}
+		give := func() {
+			begun, r, err := f.service.Begin(command, time.Time{})
+			testkit.Check(t, err)
+			f.service = begun.Promote(r.Number)
+			expect("after the command", release.Consent{Forced: command.Forced, Layers: command.Layers})
+		}
+		give()
+		f.late, _ = f.late.noting(f.service, recordOf(f.instances["ada"], 1), recordOf(old, 2))
+		f.instances["ada"] = old
+		expect("after a restore", release.Consent{})
+		command.ID, command.Incomplete = "again", true
+		give()
 	}
 }

@@ -283,7 +283,15 @@ func (p *pass) carryOut(next task) {
 	var record catalog.Service
 	var warnings []string
 	name := id.InstanceOf(p.parent.ID.Name, next.key)
-	err := p.peek(func(t table) (err error) { record, err = t.get(name); return err })
+	err := p.peek(func(t table) error {
+		h, err := t.header()
+		if err != nil {
+			return err
+		}
+		next.request = p.seen.goal.requestFor(next, h.Latecomers)
+		record, err = t.get(name)
+		return err
+	})
 	isAsSurveyed := next.awaitsFounding() == (record.State == catalog.Creating)
 	if err == nil && isAsSurveyed {
 		warnings, err = p.cfg.Deploy(p.ctx, record, next.request)

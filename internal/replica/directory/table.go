@@ -35,6 +35,8 @@ type header struct {
 	Unproven bool    `json:"unproven,omitempty"`
 	Closing  closing `json:"closing,omitzero"`
 	Sweep    sweep   `json:"sweep,omitzero"`
+	// Latecomers are given no consent by the sweep.
+	Latecomers latecomers `json:"latecomers,omitempty"`
 }
 
 // row is one line of a bucket. Its first fields let a scan do without the record.

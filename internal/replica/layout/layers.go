@@ -77,7 +77,7 @@ type Change struct {
 	OldImage *image.Image
 	// SetAsideAs, if set, gives every container an empty layer. The one that it had gets this suffix.
 	SetAsideAs string
-	// ErasesOld erases every layer that no container of the next release has.
+	// ErasesOld erases every layer that no container of either release has.
 	ErasesOld bool
 	// OnCarry, if set, is called when files are about to move from an old layer into a state directory.
 	OnCarry func()
@@ -281,7 +281,7 @@ func (c Change) eraseOld(t tree) error {
 		if !isLayer || !attr.IsDir() {
 			return nil
 		}
-		if name != LayerOf(c.Next, c.Image, file.Container) {
+		if name != LayerOf(c.Next, c.Image, file.Container) && name != c.oldLayer(file.Container) {
 			if err := t.removeAll(attr.Parent, path.Base(name)); err != nil {
 				return fmt.Errorf("erase the layer %s: %w", name, err)
 			}
