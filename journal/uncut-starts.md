@@ -22,6 +22,8 @@ Here anything that waits still gets its cut, so I2 and I3 are as they were. Thes
 | The app's own exit | What it wrote commits, and the next run starts on that, as on one server. |
 | `limits.start_timeout` | Such a start [is undone](#a-start-that-runs-out-of-time). |
 
+This table was not complete, and [the rule has since been reversed](#who-may-cut-a-start).
+
 An [earlier attempt](bugs/a-starting-app-got-no-grace.md) gave up at 384 KiB, and so cured only small starts. Its fear that a crash would repeat a start's outside effects is gone, now that each call commits.
 
 ## A start that runs out of time
@@ -40,7 +42,19 @@ A start that has been cut is not killed for its time at all, since its memory ma
 
 A hung start that has written anything is now killed after two timeouts, and one that spins or keeps writing never is. `status` then says that it is overdue. A command does not wait for such a start, and undoes it if it can.
 
-A job's outcome can also cut a start. By reading, it is recorded as the container dies, before the next has written. Deploy jobs finish only in a trial or a first deploy. We changed neither.
+## Who may cut a start
+
+We first guessed that the few things which wait for a cut could each be checked by reading. [Three of them lost saves](bugs/a-write-or-a-job-committed-a-start.md).
+Now the pipeline takes a cut in a start only for a call, or for a drain of a start that a call has cut already. Lack of room ends the start's protection, as before. Whatever else asks must wait.
+
+Two things still need a cut while the app is not healthy, and both now get it between two starts, when no container runs.
+
+| Who needs it | How it gets it | Not chosen |
+|---|---|---|
+| The last run's responses and writes | The next launch waits until they are sealed. | To mark that cut as owed, and take it in the start. It races with the new run's first writes. |
+| A command for an app that hangs | It holds the leader's launches, undoes the start, and commits at the next primary before its launch. | To cut if the start has written nothing. The app can write between the look and the seal. |
+
+A command still cuts a start that is overdue and cannot be undone, since an owner must be able to deploy a correction.
 
 ## Requests that wait for a slow start
 

@@ -869,6 +869,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An overload stopped all deliveries of queued writes](an-overload-stopped-all-deliveries.md)
 - [Dozing services fled from strain, and an idle fleet never came to rest](dozing-services-fled-from-strain.md)
 - [Planners took a busy node's queues for distance](planners-took-queues-for-distance.md)
+- [A write with no key, or a schedule, committed half of a start](a-write-or-a-job-committed-a-start.md)
+- [A name hid that a start had written](a-name-hid-that-a-start-had-written.md)
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
 - [Instances inherited a command's consent](instances-inherited-consent.md)

@@ -227,7 +227,7 @@ func (*mount) HeldFor() time.Duration      { return 0 }
 func (*mount) Locks() []byte               { return nil }
 func (*mount) LocksDue() bool              { return false }
 func (m *mount) Changes() uint64           { return m.imported.Load() }
-func (*mount) LitterChanges() uint64       { return 0 }
+func (m *mount) ChangesForReaders() uint64 { return m.Changes() }
 func (*mount) LastChanged() string         { return "" }
 func (*mount) Dir() string                 { return "" }
 func (*mount) Close() error                { return nil }

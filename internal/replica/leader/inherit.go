@@ -24,6 +24,7 @@ func (l *Leader) Inherit(ctx context.Context, edit func(head *volume.View) error
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	defer l.HoldLaunches()()
 	l.inherit.Store(new(func(head *volume.View) error {
 		err := edit(head)
 		if err != nil {

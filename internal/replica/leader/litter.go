@@ -23,7 +23,7 @@ func (l *Leader) OnlyLitters() bool {
 	if w == nil {
 		return false
 	}
-	changes := w.mount.Changes()
+	changes := w.mount.ChangesForReaders()
 	only := w.changes.Swap(changes) == changes && w.mount.Stats().LastLitter.Path != ""
 	if only {
 		w.cuts.Add(1)

@@ -92,6 +92,15 @@ func (a *attempt) lookedUp(ctx context.Context, state ledger.State) error {
 	return err
 }
 
+// lookedUpStale returns the refusal of a write, once a cut has committed.
+func (a *attempt) lookedUpStale(ctx context.Context, req *exchange.Request) error {
+	if err := a.p.awaitCuttable(ctx, req); err != nil {
+		a.cancel()
+		return err
+	}
+	return a.lookedUp(ctx, ledger.Stale)
+}
+
 // waitTurn is next for an attempt that has not been admitted. Its error is a refusal.
 func (a *attempt) waitTurn(ctx context.Context) (commit.Step, error) {
 	step, err := a.next(ctx)
@@ -127,6 +136,7 @@ func (a *attempt) connected() error {
 
 func (a *attempt) turnBack() (refusable bool) {
 	a.p.commits.update(func(now time.Duration) { refusable = a.p.commits.pipeline.TurnBack(now, &a.Attempt) })
+	a.p.commits.progress.Broadcast() // The next start may be waiting for it.
 	return refusable
 }
 

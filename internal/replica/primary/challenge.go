@@ -10,19 +10,16 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 )
 
-// effects counts the app's changes to files. Litter counts too, since it is known only by its name.
-func (p *Primary) effects() uint64 { return p.cfg.Mount.Changes() + p.cfg.Mount.LitterChanges() }
-
 // markChallenge lets a key go on after a challenge, if the app has had no effect since before the request.
 // That is never known of an app that may make calls, since one may still be in its sockets.
-func (p *Primary) markChallenge(req *exchange.Request, response *exchange.Answer, effectsBefore uint64) {
+func (p *Primary) markChallenge(req *exchange.Request, response *exchange.Answer, changesBefore uint64) {
 	isChallenge := response.Status == http.StatusUnauthorized && response.Header["Www-Authenticate"] != nil
 	mayCall := p.cfg.Spec.Outbound || len(p.cfg.Spec.Uses) > 0
 	if !isChallenge || mayCall || req.Header["Authorization"] != nil || p.ledgerKey(req.Key, "").Own {
 		return
 	}
-	_, err := p.cfg.Mount.ChangesSoFar() // which brings those in the kernel's cache
-	if err == nil && p.effects() == effectsBefore {
+	changes, err := p.cfg.Mount.ChangesSoFar() // which brings those in the kernel's cache
+	if err == nil && changes == changesBefore {
 		leadsElsewhere.Set(response.Header)
 	}
 }

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,9 @@ type committer struct {
 
 	// appMaySave is false for an app with no stop_grace. Its starts have nothing to consume, and are cut as they go.
 	appMaySave bool
+	launches   *Launches
+	// awaitsLaunch is set while the next start is held back.
+	awaitsLaunch atomic.Bool
 	// roomForStart is [Config.RoomForStart], which is next asked once a start has written roomCheckBytes.
 	roomForStart   func(ctx context.Context, cutBytes int64) error
 	roomCheckBytes atomic.Int64
@@ -70,6 +74,7 @@ func newCommitter(life *lifetime, cfg *Config, keys *ledger.Ledger, admission *a
 	c := &committer{
 		lifetime: life, head: cfg.Head, mount: cfg.Mount, ledger: keys, group: cfg.Group,
 		taskDue: make(chan struct{}, 1), roomForStart: cfg.RoomForStart, appMaySave: cfg.Spec.Grace() > 0,
+		launches: cmp.Or(cfg.Launches, new(Launches)),
 		pipeline: commit.New(commit.Config{
 			Admission: admission, Committed: cfg.Head.Version(), HasReaders: cfg.Spec.ReaderKind() != spec.ReadersNone,
 			HasLiveReaders: cfg.Spec.ReaderKind() == spec.ReadersLive,

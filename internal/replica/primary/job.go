@@ -43,7 +43,8 @@ func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, e
 		return 0, err
 	}
 	current, err := p.confirmedApp(ctx)
-	if _, _, failure := p.app.health(); current == nil && failure != nil {
+	// A start that is overdue has not failed, so the job is tried again, and runs late.
+	if _, _, failure := p.app.health(); current == nil && failure != nil && !p.IsOverdue() {
 		return 0, fmt.Errorf("%w: %w", ErrNotStarted, failure)
 	} else if err != nil {
 		return 0, err

@@ -7,6 +7,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
@@ -55,6 +56,13 @@ func (r *rig) changeUnasked(name string) {
 	r.primary.commits.wantCut(0)
 }
 
+// changeAndCall is changeUnasked in a start, which only a call has cut.
+func (r *rig) changeAndCall(name string) {
+	synctest.Wait()
+	r.changeUnasked(name)
+	testkit.Check(r.t, r.primary.AwaitOutbound(r.t.Context()))
+}
+
 func (r *rig) changeDuringWrite(name string, locked bool) {
 	write := r.post(name, "/call-out")
 	<-time.After(aMoment / 2)
@@ -67,7 +75,7 @@ func TestNothingOfAStartUpIsShownToLiveReaders(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		r.expect(r.post("a", "/"), "1")
 		r.failOver()
-		r.changeUnasked("recovery")
+		r.changeAndCall("recovery")
 		r.expectShown(toNone)
 		<-time.After(slowStart)
 		r.expectShown(toAll)
@@ -268,7 +276,7 @@ func TestALockThatOutlastsTheStartIsDoubtedIfItsOwnerIsNotKnown(t *testing.T) {
 		r.untraced.Store(true)
 		r.tookLock.Store(true)
 		r.locked.Store(true)
-		r.changeUnasked("migration")
+		r.changeAndCall("migration")
 		<-time.After(aMoment)
 		r.tookLock.Store(false)
 		<-time.After(2 * slowStart)

@@ -80,6 +80,7 @@ type rig struct {
 	// startFailure is how each start then ends, and hungStart is [Config.HungStart].
 	startFailure error
 	hungStart    *HungStartError
+	heldLaunches Launches
 	// running is [Config.Running], and frozen has what the last cut froze.
 	running App
 	frozen  atomic.Pointer[capture.Freezer]
@@ -183,7 +184,7 @@ func (r *rig) failOver() {
 		Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		CallsOnTrial: r.callsOnTrial, TakesOverAtCall: r.takesOverAtCall,
 		LeavesWrites: func() error { return systemfile.DeployJobs.Store(head, "left") },
-		Gate:         r.gate, HungStart: r.hungStart, Running: r.running,
+		Gate:         r.gate, HungStart: r.hungStart, Running: r.running, Launches: &r.heldLaunches,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{
@@ -304,12 +305,13 @@ func (r *rig) Cut(_ context.Context, freezer capture.Freezer, seal func() error)
 
 func (r *rig) ChangesSoFar() (uint64, error) {
 	r.extraPasses.Add(1)
-	return r.changes.Add(r.cachedChanges.Swap(0)), nil
+	r.changes.Add(r.cachedChanges.Swap(0))
+	return r.Changes(), nil
 }
 
 func (r *rig) Activity() <-chan struct{} { return r.activity }
-func (r *rig) Changes() uint64           { return r.changes.Load() }
-func (r *rig) LitterChanges() uint64     { return r.litterChanges.Load() }
+func (r *rig) Changes() uint64           { return r.changes.Load() + r.litterChanges.Load() }
+func (r *rig) ChangesForReaders() uint64 { return r.changes.Load() }
 func (r *rig) LastChanged() string       { return "file" }
 func (r *rig) LocksDue() bool            { return false }
 func (r *rig) Begin(*volume.Cut) func(emit func([]byte, bool) error) error {

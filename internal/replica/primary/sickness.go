@@ -72,11 +72,11 @@ func (p *Primary) watchHealth(ctx context.Context, current *run) {
 	defer p.app.setSickness(nil)
 	var failures int
 	var askedAt, took, rest time.Duration
-	changes := p.cfg.Mount.Changes()
+	changes := p.cfg.Mount.ChangesForReaders()
 	for wait := wellInterval; notify.Sleep(ctx, wait); {
 		isIdle := !current.use.hasResponded.Swap(false) && failures == 0
 		switch {
-		case !isIdle, p.cfg.Mount.Changes() == changes && took < costlyCheckUp:
+		case !isIdle, p.cfg.Mount.ChangesForReaders() == changes && took < costlyCheckUp:
 			rest = wellInterval
 		case p.now() < askedAt+2*rest:
 			continue
@@ -84,7 +84,7 @@ func (p *Primary) watchHealth(ctx context.Context, current *run) {
 			rest = max(2*rest, wellInterval)
 		}
 		found := foundWell
-		askedAt, changes = p.now(), p.cfg.Mount.Changes()
+		askedAt, changes = p.now(), p.cfg.Mount.ChangesForReaders()
 		if p.app.current() == current {
 			found = p.checkUp(current)
 		}

@@ -1,12 +1,14 @@
 package primary
 
-// What an app writes as it starts is not cut until it is healthy or has ended, unless something waits for a cut.
+// What an app writes as it starts is not cut until it is healthy or has ended, unless it waits for a cut itself.
 // A planned stop then has no need to wait for the start: it drops it, and the next primary finds the state as it was.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -20,17 +22,49 @@ const (
 	roomCheckTimeout    = 5 * time.Second
 )
 
-func (c *committer) beginStart() {
-	if !c.appMaySave {
-		return
-	}
-	c.roomCheckBytes.Store(firstRoomCheckBytes)
-	c.update(func(time.Duration) { c.pipeline.BeginStart() })
+// Launches keeps the apps of a leader's primaries from being launched, so that an amendment can commit between two
+// starts. A trial start does not wait, since no amendment can precede it. It is safe for concurrent use.
+type Launches struct {
+	holds    atomic.Int32
+	released notify.Signal
 }
 
-func (c *committer) endStart() {
-	c.update(func(now time.Duration) { c.pipeline.EndStart(now) })
+// Hold lasts until release is called, which may be repeated.
+func (l *Launches) Hold() (release func()) {
+	l.holds.Add(1)
+	return sync.OnceFunc(func() {
+		l.holds.Add(-1)
+		l.released.Broadcast()
+	})
 }
+
+func (l *Launches) areFree() bool { return l.holds.Load() == 0 }
+
+// beginStart reports whether the app may be launched. It may be repeated.
+func (c *committer) beginStart(heedsHolds bool) (mayLaunch bool) {
+	c.update(func(time.Duration) {
+		isFree := !heedsHolds || c.launches.areFree()
+		if c.appMaySave && isFree && !c.pipeline.IsStarting() && c.pipeline.MayBeginStart() {
+			c.roomCheckBytes.Store(firstRoomCheckBytes)
+			c.pipeline.BeginStart()
+		}
+		mayLaunch = !c.appMaySave || c.pipeline.IsStarting()
+		c.awaitsLaunch.Store(!mayLaunch)
+	})
+	return mayLaunch
+}
+
+// awaitLaunch is beginStart, once the last run's writes are sealed and nothing holds launches.
+func (c *committer) awaitLaunch(ctx context.Context) (mayLaunch bool) {
+	for !c.beginStart(true) {
+		if c.launches.released.Until(ctx, c.launches.areFree) != nil || c.await(ctx, c.pipeline.MayBeginStart) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *committer) endStart() { c.update(c.pipeline.EndStart) }
 
 // noteWrites takes the mount's word that the app has written. A start that may outgrow some member's disk is cut as
 // it goes, since one cut of it all could never commit.
@@ -155,7 +189,7 @@ func (p *Primary) IsStarting() bool {
 
 // TooEarlyToFinish is [Primary.IsStarting] for a start that has been cut, and so cannot be dropped.
 func (p *Primary) TooEarlyToFinish() bool {
-	return p.IsStarting() && !p.commits.is(p.commits.pipeline.CanDropStart)
+	return p.IsStarting() && !p.commits.awaitsLaunch.Load() && !p.commits.is(p.commits.pipeline.CanDropStart)
 }
 
 // AwaitStart returns when it is no longer [Primary.TooEarlyToFinish], when that start fails, or when ctx
@@ -164,21 +198,33 @@ func (p *Primary) AwaitStart(ctx context.Context) (waited bool) {
 	return p.awaitStartWhile(ctx, p.TooEarlyToFinish)
 }
 
-// AwaitUncutStart is for a caller of [Primary.Amend] that can wait, so that its cut does not commit part of a start.
-// A start that may never end is undone instead. That ends the Primary, and the caller must use the next.
-func (p *Primary) AwaitUncutStart(ctx context.Context) {
-	if !p.commits.is(p.commits.pipeline.IsStarting) {
+// EndHungStart is for an owner's command, whose [Primary.Amend] must not wait for a start that may never end. It waits
+// for any other, and undoes such a one. That ends the Primary, and the caller must use the next, with [Launches] held.
+// A start that cannot be undone is cut.
+func (p *Primary) EndHungStart(ctx context.Context) {
+	isStarting := func() bool { return p.commits.is(p.commits.pipeline.IsStarting) }
+	p.awaitStartWhile(ctx, func() bool { return isStarting() && !p.mayNeverStart() })
+	if ctx.Err() != nil || p.Err() != nil || !isStarting() || !p.mayNeverStart() {
 		return
 	}
-	p.awaitStartWhile(ctx, p.IsStarting)
 	_, _, failure := p.app.health()
-	if ctx.Err() != nil || p.Err() != nil || !errors.Is(failure, app.ErrNeverHealthy) {
-		return
+	p.undoIfHung(failure)
+	if p.Err() == nil {
+		p.commits.endStart()
 	}
-	changes, err := p.cfg.Mount.ChangesSoFar()
-	if err == nil && changes != p.trial.changesAtStart {
-		p.undoIfHung(failure)
+}
+
+func (p *Primary) mayNeverStart() bool {
+	_, _, failure := p.app.health()
+	return errors.Is(failure, app.ErrNeverHealthy)
+}
+
+// awaitCuttable refuses a write whose outcome needs a cut, if the app's start outlasts the write's patience.
+func (p *Primary) awaitCuttable(ctx context.Context, req *exchange.Request) error {
+	if !p.commits.is(p.commits.pipeline.IsStarting) {
+		return nil
 	}
+	return p.waitForApp(ctx, req.MaxWait)
 }
 
 func (p *Primary) awaitStartWhile(ctx context.Context, isStarting func() bool) (waited bool) {

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -54,13 +55,67 @@ func TestAStartCommitsOnlyOnceTheAppIsHealthy(t *testing.T) {
 	})
 }
 
+func TestNothingButACallHasAStartCut(t *testing.T) {
+	amend := func(r *rig) { _ = r.primary.Amend(r.t.Context(), func(*volume.View) error { return nil }) }
+	for name, ask := range map[string]func(*rig){
+		"an amendment":          amend,
+		"a refusal for room":    func(r *rig) { r.primary.commits.wantCut(0) },
+		"a key that is ahead":   func(r *rig) { r.post(exchange.OwnKey(r.service.Incarnation, 1000), "/") },
+		"the bytes of a stream": func(r *rig) { r.primary.Hold() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				r.consumeSave()
+				go ask(r)
+				<-time.After(longStart / 2)
+				r.expectCommittedNote("saved")
+				<-time.After(longStart)
+				r.expectCommittedNote("consumed")
+			})
+		})
+	}
+}
+
+func TestAnAmendmentCommitsBetweenTwoStartsThatHang(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startFailure = busyStart{app.ErrNeverHealthy}
+		r.consumeSave()
+		release := r.heldLaunches.Hold()
+		r.primary.EndHungStart(r.t.Context())
+		r.hungStart = r.awaitUndoneStart()
+		launches := r.launches.Load()
+		r.failOver()
+		r.primary.EndHungStart(r.t.Context())
+		testkit.Check(r.t, r.primary.Amend(r.t.Context(), func(*volume.View) error { r.note("amended"); return nil }))
+		r.expectCommittedNote("amended")
+		if r.launches.Load() != launches || r.primary.TooEarlyToFinish() {
+			r.t.Error("the app was launched before the amendment had committed")
+		}
+		release()
+		synctest.Wait()
+		if r.launches.Load() != launches+1 {
+			r.t.Error("the app was not launched after it")
+		}
+	})
+}
+
+func TestAJobWaitsForAStartThatIsOverdue(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startFailure = busyStart{app.ErrNeverHealthy}
+		r.consumeSave()
+		if _, err := r.primary.RunJob(r.t.Context(), nil); err == nil || errors.Is(err, ErrNotStarted) {
+			r.t.Errorf("the job's time would be given up: %v", err)
+		}
+	})
+}
+
 func TestACutBeforeTheFirstLaunchFreezesAnAppThatIsRunningAlready(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.primary.Stop()
 		r.running, r.beforeLaunch = new(counter), make(chan struct{})
 		defer close(r.beforeLaunch)
 		r.failOver()
-		testkit.Check(r.t, r.primary.Amend(r.t.Context(), func(*volume.View) error { return nil }))
+		testkit.Check(r.t, r.primary.AwaitOutbound(r.t.Context()))
 		if frozen := *r.frozen.Load(); frozen != r.running {
 			r.t.Errorf("the cut froze a %T", frozen)
 		}
@@ -119,7 +174,10 @@ func TestADrainWaitsForAStartThatHasCalledOut(t *testing.T) {
 func TestADrainGoesBackForAStartThatItsOwnCutHasTaken(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.consumeSave()
-		r.primary.commits.wantCut(time.Hour)
+		c := r.primary.commits
+		c.mu.Lock() // A call comes just as the drain begins, so no cut has been taken for it yet.
+		c.pipeline.Hurry(&c.joinNextHold().Attempt)
+		c.mu.Unlock()
 		defer r.drainForHandover()()
 		if r.primary.app.current() == nil || !r.primary.HasStopGrace() {
 			r.t.Error("the app would not get to save again")
@@ -168,20 +226,27 @@ func TestEachStartThatHangsIsUndone(t *testing.T) {
 }
 
 func TestAStartIsNotKilledForItsTimeWhileItChangesFiles(t *testing.T) {
-	withRig(t, func(r *rig) {
-		r.startFailure = app.ErrNeverHealthy
-		r.consumeSave()
-		launches := r.launches.Load()
-		for range 30 {
-			<-time.After(longStart * 2 / 3)
-			r.note("recovering")
-		}
-		if r.primary.Err() != nil || r.launches.Load() != launches || r.primary.Stats().AppError == nil {
-			r.t.Errorf("it has ended with %v, or says nothing: %+v", r.primary.Err(), r.primary.Stats())
-		}
-		r.primary.AwaitUncutStart(r.t.Context()) // as for the deploy of a correction
-		_ = r.awaitUndoneStart()
-	})
+	for name, work := range map[string]func(*rig){
+		"data":                  func(r *rig) { r.note("recovering") },
+		"files named as litter": func(r *rig) { r.litterChanges.Add(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				r.startFailure = app.ErrNeverHealthy
+				r.consumeSave()
+				launches := r.launches.Load()
+				for range 30 {
+					<-time.After(longStart * 2 / 3)
+					work(r)
+				}
+				if r.primary.Err() != nil || r.launches.Load() != launches || r.primary.Stats().AppError == nil {
+					r.t.Errorf("it has ended with %v, or says nothing: %+v", r.primary.Err(), r.primary.Stats())
+				}
+				r.primary.EndHungStart(r.t.Context()) // as for the deploy of a correction
+				_ = r.awaitUndoneStart()
+			})
+		})
+	}
 }
 
 // busyStart is the failure of a start that keeps a processor busy.
@@ -206,7 +271,7 @@ func TestACommandUndoesAnOverdueStartThatBeganInADoze(t *testing.T) {
 		r.failOver()
 		<-time.After(2 * longStart)
 		testkit.Check(r.t, r.primary.Err())
-		r.primary.AwaitUncutStart(r.t.Context())
+		r.primary.EndHungStart(r.t.Context())
 		if r.primary.Err() == nil {
 			r.t.Fatal("the command's cut would commit the start")
 		}

@@ -146,7 +146,6 @@ func (s *supervisor) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		s.commits.wantCut(0) // The next start must not hold back the last writes of this run.
 		s.mu.Lock()
 		steady := s.lastErr == nil && time.Since(began) >= steadyAfter
 		if steady {
@@ -169,13 +168,13 @@ func (s *supervisor) run(ctx context.Context) {
 }
 
 func (s *supervisor) runOnce(ctx context.Context) (err error) {
-	if !s.awaitRestart(ctx) {
+	if !s.awaitRestart(ctx) || !s.commits.awaitLaunch(ctx) {
 		return nil
 	}
-	s.commits.beginStart()
 	defer func() {
 		s.undoIfHung(err)
-		s.commits.endStart()
+		s.commits.update(s.commits.pipeline.EndRun)
+		s.changed.Broadcast()
 	}()
 	endLoan := sync.OnceFunc(s.lendRoom())
 	defer endLoan()

@@ -161,6 +161,7 @@ func (p *Primary) withCalls(err error) error {
 
 // Amend lets edit change files that the app does not see, and returns nil once
 // that is committed. A cut may be sealed at any point of edit, but [Config.Proven] never runs beside it.
+// In a start, the commit waits for the app. The Primary may end first, and the edit is then dropped with that start.
 func (p *Primary) Amend(ctx context.Context, edit func(head *volume.View) error) error {
 	if err := p.commits.await(ctx, p.proven.Load); err != nil {
 		return err

@@ -31,7 +31,7 @@ type WatchedMount interface {
 	LocksDue() bool
 	LockOwners() (owners locks.Owners, held bool)
 	LockOwnersSoFar() (owners locks.Owners, held bool)
-	Changes() uint64
+	ChangesForReaders() uint64
 	ChangesSoFar() (uint64, error)
 	LastChanged() string
 }
@@ -95,10 +95,10 @@ func (v *viewer) tell(input func()) {
 	input()
 }
 
-func (v *viewer) beginWrite() { v.tell(func() { v.judge.BeginWrite(v.mount.Changes()) }) }
+func (v *viewer) beginWrite() { v.tell(func() { v.judge.BeginWrite(v.mount.ChangesForReaders()) }) }
 
 func (v *viewer) beginCommand() (end func()) {
-	v.tell(func() { v.judge.BeginCommand(v.mount.Changes()) })
+	v.tell(func() { v.judge.BeginCommand(v.mount.ChangesForReaders()) })
 	return func() {
 		v.tell(v.judge.EndCommand)
 		v.wantCut(0)
@@ -235,7 +235,7 @@ func (v *viewer) watchCut(noWrites bool) *cutWatch {
 
 // atSeal looks at the mount while nothing can change it, and reports whether the cut needs an entry.
 func (w *cutWatch) atSeal(madeVersion bool) (reported bool) {
-	w.seen.Changes = w.mount.Changes()
+	w.seen.Changes = w.mount.ChangesForReaders()
 	w.lockTakers, w.seen.LockHeld = w.mount.LockOwners()
 	w.seen.LockTaken = !w.lockTakers.Empty()
 	w.seen.Reported = w.cut.NeedsReport(w.seen.LockHeld) || madeVersion || w.mount.LocksDue()
@@ -279,8 +279,8 @@ func (w *cutWatch) askHealth() visibility.Health {
 	health.Healthy = w.run.Healthy(visibility.HealthPatience)
 	health.Ended = w.now()
 	if health.Healthy {
-		changes, err := w.mount.ChangesSoFar()
-		health.Unchanged = err == nil && changes == w.seen.Changes
+		_, err := w.mount.ChangesSoFar() // which brings those in the kernel's cache
+		health.Unchanged = err == nil && w.mount.ChangesForReaders() == w.seen.Changes
 	}
 	return health
 }

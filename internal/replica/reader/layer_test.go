@@ -130,11 +130,11 @@ func TestThePrimaryCountsItsChangesToLitterApart(t *testing.T) {
 		"/mark/tmp/orders": true, "/mark/orders.log": true, "/touch/order.lock": true, "/mark/a.pyc": false, "/pid": false,
 	} {
 		testkit.Must(g.mount.ChangesSoFar())
-		before := g.mount.LitterChanges()
+		before, forReaders := g.mount.Changes(), g.mount.ChangesForReaders()
 		testkit.Must(g.ask(http.MethodGet, uri, ""))
 		testkit.Must(g.mount.ChangesSoFar())
-		hasCounted := g.mount.LitterChanges() != before
-		if hasCounted != counts {
+		hasCounted := g.mount.Changes() != before
+		if hasCounted != counts || g.mount.ChangesForReaders() != forReaders {
 			t.Errorf("%s has counted: %t", uri, hasCounted)
 		}
 	}

@@ -329,13 +329,14 @@ func (r *Rollout) edit(change func(release.History) (release.History, error)) er
 			end(errRetired)
 		}
 	}()
+	defer r.cfg.Leader.HoldLaunches()()
 	waiting, cancel := context.WithTimeout(ctx, primaryTimeout)
 	defer cancel()
 	p, err := r.cfg.Leader.AwaitPrimary(waiting)
 	if err != nil {
 		return fmt.Errorf("no primary is running here, and `driftwell events` says why: %w", err)
 	}
-	p.AwaitUncutStart(ctx)
+	p.EndHungStart(ctx)
 	defer r.editing.take()()
 	return r.cfg.Leader.Amend(ctx, func(head *volume.View) error { return release.Edit(head, change) })
 }

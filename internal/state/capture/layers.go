@@ -156,10 +156,6 @@ func (fs *fileSystem) excuses(t Tampering) (excused, passing bool) {
 	return staysEmpty && layers.IsProcessFile(file.Path), t.inode.IsPrivate()
 }
 
-// LitterChanges counts the changes that [Mount.Changes] leaves out as litter, but which a later request could see.
-// It is up to date after [Mount.ChangesSoFar].
-func (m *Mount) LitterChanges() uint64 { return m.fs.litterChanges.Load() }
-
 // noteArrival follows a rename in a layer, where a file's path decides what a change to it means.
 func (fs *fileSystem) noteArrival(dir volume.Inode, name string) {
 	if !fs.isLayerNode(dir) {

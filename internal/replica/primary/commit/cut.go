@@ -35,6 +35,8 @@ type cut struct {
 	held []*Attempt
 	// blocksApp says that the app itself is waiting for it. See [Pipeline.Hurry].
 	blocksApp bool
+	// endsRun says that it has the last writes of a run of the app.
+	endsRun bool
 	// A prompt cut returns to the phase that it interrupted.
 	prompt      bool
 	interrupted phase
@@ -178,7 +180,7 @@ func (p *Pipeline) TaskAt() time.Duration {
 func (p *Pipeline) cutAt() time.Duration {
 	running, dueAt := len(p.writing), p.dueAt
 	switch {
-	case p.halted:
+	case p.halted, p.withholdsCuts():
 		return Never
 	case running == 0 && !p.hasLongWrites() && p.drains > 0:
 		return 0

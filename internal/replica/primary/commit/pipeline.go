@@ -28,6 +28,7 @@
 //     the ledger is safe to show, and a key runs at most once.
 //   - A write is admitted only if the ledger will have room for its response.
 //   - An attempt that is refused was in no cut, and never reached the app.
+//   - While the app starts, no cut is taken unless the app waits for it. See start.go.
 //
 // This file has the stages of an attempt, cut.go those of a cut, window.go those of a commit, and gate.go all that
 // passes between the pipeline and admission.

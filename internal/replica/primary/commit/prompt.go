@@ -61,7 +61,7 @@ func (p *Pipeline) NoteBurst(time.Duration) { p.hasBurst = true }
 func (p *Pipeline) promptAt() time.Duration {
 	at := Never
 	switch {
-	case !p.allowsPrompt, p.next.blocksApp:
+	case !p.allowsPrompt, p.next.blocksApp, p.isStarting:
 	case p.hasBurst && len(p.writing) > 0:
 		at = p.sealAt + burstInterval
 	case len(p.next.held) == 0, !p.respondsPromptly(), p.unshipped > 1:
@@ -81,7 +81,7 @@ func (p *Pipeline) promptAt() time.Duration {
 
 // respondsPromptly reports whether a waiting response is worth a prompt cut.
 func (p *Pipeline) respondsPromptly() bool {
-	if p.isStarting || p.isBusy() || p.listsFrom > p.openedAt || p.wouldListMany() {
+	if p.isBusy() || p.listsFrom > p.openedAt || p.wouldListMany() {
 		return false
 	}
 	if !p.hasLiveReaders {

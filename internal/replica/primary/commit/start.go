@@ -3,7 +3,8 @@ package commit
 import "time"
 
 // An app may consume, as it starts, what it saved as it last stopped. If that committed and the start were then cut
-// short, the save would be gone. So a start is cut only for something that waits, such as a call of the app's.
+// short, the save would be gone. So a start is cut only if the app itself waits for that, as it does for a call.
+// All else that wants a cut waits for the start's end, whoever asks.
 // See journal/uncut-starts.md.
 
 // starter is the part of a [Pipeline] that keeps a start's writes out of the log.
@@ -15,12 +16,22 @@ type starter struct {
 	dropsStart bool
 }
 
-// BeginStart precedes the launch of the app. It may be repeated.
+// MayBeginStart reports whether all that the last run has done is sealed. That could not be cut in a start.
+func (p *Pipeline) MayBeginStart() bool {
+	return !p.next.endsRun && !p.isCutting() && len(p.writing) == 0 && len(p.results) == 0
+}
+
+// BeginStart precedes the launch of the app, once [Pipeline.MayBeginStart].
 func (p *Pipeline) BeginStart() {
-	if !p.isStarting {
-		p.isStarting, p.startWasCut = true, false
-		p.noteHalt()
-	}
+	p.isStarting, p.startWasCut = true, false
+	p.haltBeforeStart()
+}
+
+// EndRun follows the app's end, and asks for the cut that must precede its next start.
+func (p *Pipeline) EndRun(now time.Duration) {
+	p.EndStart(now)
+	p.next.endsRun = true
+	p.WantCut(now)
 }
 
 // EndStart lets a start's writes be cut, by due. It may be repeated.
@@ -49,14 +60,21 @@ func (p *Pipeline) CanDropStart() bool { return p.dropsStart || p.isStarting && 
 // DropsStart reports whether the drain in force has left such a start out. To end the primary then undoes it.
 func (p *Pipeline) DropsStart() bool { return p.dropsStart }
 
-// haltBeforeStart spares a drain its last cut, if that would have nothing but a start's writes.
+// withholdsCuts reports whether the next cut must wait for the end of a start.
+// A drain cannot drop one that has been cut, and so takes the rest of it.
+func (p *Pipeline) withholdsCuts() bool {
+	isDrainedWhole := p.startWasCut && p.drains > 0
+	return p.isStarting && !p.next.blocksApp && !isDrainedWhole
+}
+
+func (p *Pipeline) isCutting() bool { return p.phase == settling || p.phase == sealing }
+
+// haltBeforeStart ends a drain without its last cut, if that is withheld.
 func (p *Pipeline) haltBeforeStart() {
-	isCutting := p.phase == settling || p.phase == sealing
-	isCutOwed := p.dueAt != Never || len(p.results) > 0 || len(p.writing) > 0 || p.hasLongWrites()
-	if p.CanDropStart() && !isCutting && !isCutOwed {
+	if p.drains > 0 && p.withholdsCuts() && !p.isCutting() {
 		p.halted = true
-		p.noteHalt()
 	}
+	p.noteHalt()
 }
 
 // noteSealInStart follows each seal.
@@ -64,7 +82,7 @@ func (p *Pipeline) noteSealInStart(isEmpty bool) {
 	if p.isStarting && !isEmpty {
 		p.startWasCut = true
 	}
-	p.noteHalt()
+	p.haltBeforeStart()
 }
 
 func (p *Pipeline) noteHalt() { p.dropsStart = p.halted && p.phase != sealing && p.CanDropStart() }
