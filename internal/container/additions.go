@@ -7,17 +7,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"syscall"
 
-	securejoin "github.com/cyphar/filepath-securejoin"
 	"golang.org/x/sys/unix"
 )
 
 // additions is a directory that an overlay lays over the image. It has what the runtime adds to every root, such as
 // mount points. So setting a container up writes nothing to its [Layer].
 type additions struct {
-	dir, image string
-	users      users
+	// dir is opened as a root, since it has a link of its own that leads to the node's /proc.
+	dir   *os.Root
+	image string
+	users users
 }
 
 func (a additions) provide(config Config, etcFiles map[string]string) error {
@@ -70,18 +71,20 @@ func (a additions) provideMtab() error {
 	if hasEtc := err == nil && etc.IsDir(); !hasEtc || exists(a.image, "/etc/mtab") {
 		return nil
 	}
-	link := filepath.Join(a.dir, "etc/mtab")
-	return errors.Join(a.addParent("/etc"), os.Symlink("/proc/mounts", link), a.users.give(link, 0, 0))
+	return errors.Join(a.addParent("/etc"), a.dir.Symlink("/proc/mounts", "etc/mtab"), a.give("/etc/mtab", 0, 0))
 }
 
 // add makes a directory or an empty file for the container's root, where a path leads, unless something is there.
 func (a additions) add(name string, mode fs.FileMode) error {
-	name = resolveIn(a.image, name)
-	if exists(a.image, name) {
-		return nil
-	}
-	if err := a.addParent(filepath.Dir(name)); err != nil || exists(a.dir, name) {
+	name, err := resolveIn(a.image, name)
+	if err != nil || exists(a.image, name) {
 		return err
+	}
+	if err := a.addParent(filepath.Dir(name)); err != nil {
+		return err
+	}
+	if _, err := a.dir.Lstat("." + name); err == nil {
+		return nil
 	}
 	return a.make(name, mode)
 }
@@ -94,46 +97,39 @@ func (a additions) addParent(name string) error {
 	if err := a.addParent(filepath.Dir(name)); err != nil {
 		return err
 	}
-	at := filepath.Join(a.dir, name)
-	if own, err := os.Lstat(at); err == nil && own.IsDir() {
+	if own, err := a.dir.Lstat("." + name); err == nil && own.IsDir() {
 		return nil
 	}
-	var hidden unix.Stat_t
-	switch err := unix.Lstat(filepath.Join(a.image, name), &hidden); {
+	switch hidden, err := os.Lstat(filepath.Join(a.image, name)); {
 	case err != nil:
 		return a.make(name, fs.ModeDir|0o755)
-	case hidden.Mode&unix.S_IFMT != unix.S_IFDIR:
+	case !hidden.IsDir():
 		return unix.ENOTDIR
+	default:
+		owner := hidden.Sys().(*syscall.Stat_t)
+		return a.makeFor(name, hidden.Mode(), int(owner.Uid), int(owner.Gid))
 	}
-	if err := os.Mkdir(at, 0o700); err != nil {
-		return err
-	}
-	return errors.Join(a.users.give(at, int(hidden.Uid), int(hidden.Gid)), unix.Chmod(at, hidden.Mode&0o7777))
 }
 
-func (a additions) make(name string, mode fs.FileMode) (err error) {
-	at := filepath.Join(a.dir, name)
+func (a additions) make(name string, mode fs.FileMode) error { return a.makeFor(name, mode, 0, 0) }
+
+func (a additions) makeFor(name string, mode fs.FileMode, uid, gid int) (err error) {
 	if mode.IsDir() {
-		err = makeDir(at, mode)
+		err = a.dir.Mkdir("."+name, 0o700)
 	} else {
-		err = os.WriteFile(at, nil, mode)
+		err = a.dir.WriteFile("."+name, nil, 0o600)
 	}
 	if err != nil {
 		return err
 	}
-	return a.users.give(at, 0, 0)
+	return errors.Join(a.give(name, uid, gid), a.dir.Chmod("."+name, mode))
+}
+
+func (a additions) give(name string, uid, gid int) error {
+	return a.dir.Lchown("."+name, a.users.onHost(uid), a.users.onHost(gid))
 }
 
 func exists(root, name string) bool {
 	_, err := os.Lstat(filepath.Join(root, name))
 	return err == nil
-}
-
-// resolveIn returns the absolute path to which the links of an image lead another. A loop leads to no file.
-func resolveIn(root, name string) string {
-	resolved, err := securejoin.SecureJoin(root, name)
-	if err != nil {
-		return "/proc/self/unresolved"
-	}
-	return filepath.Join("/", strings.TrimPrefix(resolved, filepath.Clean(root)))
 }

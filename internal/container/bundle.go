@@ -70,7 +70,11 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 	if err := u.mountShifted(config.Image.Root, b.path("image"), 0); err != nil {
 		return err
 	}
-	return additions{b.path("additions"), config.Image.Root, u}.provide(config, etcFiles)
+	added, err := os.OpenRoot(b.path("additions"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(additions{added, config.Image.Root, u}.provide(config, etcFiles), added.Close())
 }
 
 // etcFiles returns the files that cover the image's own in /etc.
@@ -129,8 +133,8 @@ func (b bundle) mounts(config Config, etcFiles map[string]string) []specs.Mount 
 		}
 		binds = append(binds, mount)
 	}
-	for _, dir := range config.localDirs() {
-		binds = append(binds, bind(filepath.Join(b.path("local"), resolveIn(config.Image.Root, dir)), dir))
+	for i, dir := range config.localDirs() {
+		binds = append(binds, bind(b.local(i), dir))
 	}
 	for _, dir := range config.State {
 		bindFrom("state", dir, dir.ReadOnly)

@@ -15,7 +15,6 @@ import (
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 	"github.com/opencontainers/runc/libcontainer/specconv"
 	"github.com/opencontainers/runtime-spec/specs-go"
-	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/entrance"
 	"github.com/driftwell/driftwell/internal/container/image"
@@ -82,10 +81,10 @@ type Config struct {
 	// Hidden lists absolute paths that the container finds empty and read-only, if they exist.
 	Hidden []string
 	// RootScratch lists absolute paths that begin as the image has them. What is written there goes to the disk of
-	// Scratch.
+	// Scratch, but for /run, which is in memory.
 	RootScratch []string
 	// Scratch lists absolute paths that are covered by empty directories on a disk
-	// of their own. Missing mount points are created.
+	// that the container and its sidecars share. Missing mount points are created.
 	Scratch []string
 	// MadeDirs lists absolute paths in the container's own root. Those that the image lacks are made, open to all.
 	MadeDirs []string
@@ -164,18 +163,6 @@ func (c Config) check() error {
 		}
 	}
 	return nil
-}
-
-// existsWithoutLinks reports whether a path leads to something inside root, by way of no symbolic link.
-func existsWithoutLinks(root, name string) bool {
-	dir, err := unix.Open(root, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = unix.Close(dir) }()
-	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-	file, err := unix.Openat2(dir, name, &how)
-	return err == nil && unix.Close(file) == nil
 }
 
 func (c Config) user() image.User { return *cmp.Or(c.User, &c.Image.User) }

@@ -42,9 +42,8 @@ type Container struct {
 	inner    *libcontainer.Container
 	process  *libcontainer.Process // nil until it has been created
 	outputs  outputs
-	upper    *os.File     // what the app has written to a root that is thrown away
-	scratch  *scratchDisk // nil without scratch directories
-	abort    *os.File     // see openAbort; nil unless the state is on FUSE
+	upper    *os.File // what the app has written to a root that is thrown away
+	abort    *os.File // see openAbort; nil unless the state is on FUSE
 	tidying  sync.WaitGroup
 	exited   chan struct{} // closed once its own processes are dead
 	fate     *fate
@@ -73,6 +72,7 @@ type Container struct {
 
 	// Only an app has these.
 	sidecars     []*Container
+	scratch      *scratchDisk    // its sidecars' too; nil if none has a scratch directory
 	relay        *outbound.Relay // nil without an outbound network
 	trap         *outbound.Trap  // takes its place with [Config.Trapped]
 	early        atomic.Bool     // from [Container.RunEarly] until [Container.GoOn]
@@ -225,14 +225,17 @@ func (c *Container) spawn() error {
 		outputs.close()
 		return err
 	}
-	c.process, c.outputs = process, outputs
 	pid, _ := process.Pid() // it fails only for a process that was never started
+	if err := c.followTerminals(pid); err != nil {
+		_ = process.Signal(os.Kill) // a signal fails only for a process that is dead
+		_, _ = process.Wait()
+		outputs.close()
+		return err
+	}
+	c.process, c.outputs = process, outputs
 	c.pid.Store(int64(pid))
 	c.commandPid.Store(int64(pid))
 	c.faults.follow(pid, faultPoint)
-	if c.config.Tenant != "" {
-		c.terminals.follow(pid)
-	}
 	c.exits.follow(c.runtime.cgroup.Child(c.ownGroup))
 	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
 	isolation.Rootfs = "/"
@@ -319,11 +322,8 @@ func (c *Container) assemble(config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if len(config.Scratch)+len(config.RootScratch) > 0 {
-		c.scratch, err = c.runtime.scratch.mount(c.bundle.path("scratch"), config.Resources.ScratchBytes)
-		if err != nil {
-			return fmt.Errorf("make a disk for the scratch directories: %w", err)
-		}
+	if err := c.mountScratch(); err != nil {
+		return fmt.Errorf("make a disk for the scratch directories: %w", err)
 	}
 	if err := c.bundle.divideScratch(config, c.users); err != nil {
 		return err

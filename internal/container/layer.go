@@ -5,13 +5,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
-
-// runDir is emptied at each boot of a machine, so apps keep there what would mislead their next start.
-const runDir = "/run"
 
 const rootFlags = unix.MS_NOSUID | unix.MS_NODEV
 
@@ -28,18 +24,10 @@ type Layer struct {
 	Guard func(mount func() error) error
 }
 
-// localDirs returns the directories of the root whose changes stay out of its layer.
-func (c Config) localDirs() []string {
-	if c.Layer.Dir == "" || slices.Contains(c.RootScratch, runDir) {
-		return slices.Clone(c.RootScratch)
-	}
-	return append([]string{runDir}, c.RootScratch...)
-}
-
-// mountRoot mounts the container's root, and the second overlay from which [Config.localDirs] are taken.
+// mountRoot mounts the container's root, and its [Config.localDirs].
 func (b bundle) mountRoot(config Config, u users) error {
-	if err := b.mountLocal(config, u); err != nil {
-		return fmt.Errorf("mount an overlay for %s: %w", strings.Join(config.localDirs(), ", "), err)
+	if err := b.mountLocalDirs(config, u); err != nil {
+		return err
 	}
 	mount := func() error { return b.mountLayer(config.Layer, u) }
 	var err error
@@ -64,20 +52,6 @@ func (b bundle) overlay(above, layer string) string {
 		lower = above + ":" + lower
 	}
 	return fmt.Sprintf("lowerdir=%s,upperdir=%s/upper,workdir=%[2]s/work", lower, layer)
-}
-
-func (b bundle) mountLocal(config Config, u users) error {
-	if len(config.localDirs()) == 0 {
-		return nil
-	}
-	layer := b.path("scratch/local") // which is in memory unless there is a scratch disk
-	for _, dir := range []string{b.path("local"), layer, layer + "/upper", layer + "/work"} {
-		if err := errors.Join(makeDir(dir, 0o755), u.give(dir, 0, 0)); err != nil {
-			return err
-		}
-	}
-	// The node takes directories from here as root, so a link would lead into its own files.
-	return unix.Mount("overlay", b.path("local"), "overlay", rootFlags|unix.MS_NOSYMFOLLOW, b.overlay("", layer))
 }
 
 func (b bundle) mountLayer(layer Layer, u users) error {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -38,7 +40,9 @@ func TestNoLinkOfAnImageMountsADirectoryOfTheNode(t *testing.T) {
 	c, err := newRuntime(t, t.TempDir()).Start(config)
 	if err == nil {
 		<-c.Done()
-		t.Errorf("it was started in spite of a loop, and read %q", &output)
+	}
+	if !errors.Is(err, unix.ELOOP) {
+		t.Errorf("its start gave %v, and it read %q", err, &output)
 	}
 }
 
@@ -67,5 +71,30 @@ func TestAnAppFollowsItsOwnLinksInItsScratch(t *testing.T) {
 		config = withLinks(t, config, map[string]string{"var/run": "../run", "run/link": "/run/file"})
 		config.RootScratch = []string{"/var/run"}
 		wantOutput(t, config, "written true")
+	}
+}
+
+func TestNoLinkThatTheRuntimeAddsMountsAFileOfTheNode(t *testing.T) {
+	config := withLinks(t, of("mallory", "wait", ""), map[string]string{"a": "/dev", "dev/b": "/etc/mtab", "etc/x": "y"})
+	config.RootScratch = []string{"/a/b"}
+	if _, err := newRuntime(t, t.TempDir()).Start(config); !errors.Is(err, unix.ELOOP) {
+		t.Errorf("its start gave %v", err)
+	}
+}
+
+func TestTheTerminalsThatAreCountedAreTheContainersOwn(t *testing.T) {
+	elsewhere := nodesDir(t)
+	check(t, errors.Join(os.Mkdir(elsewhere+"/pts", 0o755), os.Mkdir(elsewhere+"/pts/0", 0o755)))
+	config := withLinks(t, of("mallory", "wait", ""), map[string]string{"dev": elsewhere})
+	var counted unix.Statfs_t
+	check(t, unix.Fstatfs(int(start(t, config).terminals.dir.Fd()), &counted))
+	if counted.Type != unix.DEVPTS_SUPER_MAGIC {
+		t.Errorf("the node has opened a filesystem of type %#x", counted.Type)
+	}
+
+	config = of("mallory", "wait", "")
+	config.Scratch = []string{"/dev/pts"}
+	if _, err := newRuntime(t, t.TempDir()).Start(config); err == nil || !strings.Contains(err.Error(), "covers") {
+		t.Errorf("a start with uncounted terminals gave %v", err)
 	}
 }

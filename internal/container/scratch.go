@@ -1,10 +1,12 @@
 package container
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -36,8 +38,32 @@ type extent struct {
 	data   []byte
 }
 
-// scratchDisk is one container's. It lasts until it is closed.
+// scratchDisk is shared by an app and its sidecars, so that one quota covers them all. It lasts until it is closed.
 type scratchDisk struct{ root, image *os.File }
+
+// mountScratch gives a container a directory of its app's disk, which the first to need it makes.
+// No container has run yet, so the app's bundle is still there.
+func (c *Container) mountScratch() (err error) {
+	if len(c.config.Scratch)+len(c.config.RootScratch) == 0 {
+		return nil
+	}
+	app := cmp.Or(c.app, c)
+	disk := app.bundle.path("disk")
+	if app.scratch == nil {
+		if err := os.Mkdir(disk, 0o700); err != nil {
+			return err
+		}
+		app.scratch, err = c.runtime.scratch.mount(disk, c.config.Resources.ScratchBytes)
+		if err != nil {
+			return err
+		}
+	}
+	own := filepath.Join(disk, c.name)
+	if err := makeDir(own, 0o755); err != nil {
+		return err
+	}
+	return os.NewSyscallError("mount", unix.Mount(own, c.bundle.path("scratch"), "", unix.MS_BIND, ""))
+}
 
 // mount mounts an empty disk at dir.
 // A size of zero means a quarter to a half of what is free.

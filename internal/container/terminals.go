@@ -3,9 +3,13 @@ package container
 // All containers take their terminals from one pool of the machine's, and the kernel can limit only each container.
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
+
+	"github.com/cyphar/filepath-securejoin/pathrs-lite"
+	"golang.org/x/sys/unix"
 )
 
 // terminals counts those of one container. It is safe for concurrent use.
@@ -14,12 +18,37 @@ type terminals struct {
 	dir *os.File // its /dev/pts, or nil
 }
 
-// follow must be given a container's first process before anything of its image runs, since that can change its root.
-func (t *terminals) follow(pid int) {
+// followTerminals must be given the first process before anything of its image runs, since that can change its root.
+func (c *Container) followTerminals(pid int) error {
+	if c.config.Tenant == "" {
+		return nil
+	}
+	dir, err := openTerminals(fmt.Sprintf("/proc/%d/root", pid))
+	if err != nil {
+		return fmt.Errorf("count its terminals: %w", err)
+	}
+	t := &c.terminals
 	t.close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.dir, _ = os.Open(fmt.Sprintf("/proc/%d/root/dev/pts", pid)) // It may have been killed.
+	t.dir = dir
+	return nil
+}
+
+// openTerminals opens a container's /dev/pts. If that were something else, its terminals would count for nothing.
+func openTerminals(root string) (*os.File, error) {
+	found, err := pathrs.OpenInRoot(root, "/dev/pts")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = found.Close() }()
+	var mounted unix.Statfs_t
+	if err := unix.Fstatfs(int(found.Fd()), &mounted); err != nil {
+		return nil, os.NewSyscallError("fstatfs", err)
+	} else if mounted.Type != unix.DEVPTS_SUPER_MAGIC {
+		return nil, errors.New("something covers /dev/pts; remove it from the spec")
+	}
+	return pathrs.Reopen(found, unix.O_RDONLY|unix.O_DIRECTORY)
 }
 
 func (t *terminals) close() {
