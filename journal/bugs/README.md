@@ -874,3 +874,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
 - [Instances inherited a command's consent](instances-inherited-consent.md)
+- [A tenant's links mounted a directory of the node](a-link-mounted-a-directory-of-the-node.md)
+- [A sidecar's scratch filled the node's disk](a-sidecars-scratch-filled-the-disk.md)
+- [With any scratch, /run was on the node's disk](run-was-on-the-disk.md)
