@@ -877,3 +877,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A tenant's links mounted a directory of the node](a-link-mounted-a-directory-of-the-node.md)
 - [A sidecar's scratch filled the node's disk](a-sidecars-scratch-filled-the-disk.md)
 - [With any scratch, /run was on the node's disk](run-was-on-the-disk.md)
+- [An edited backup ended one node after another](an-edited-backup-ended-nodes.md)

@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/deployjobs"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -206,7 +207,7 @@ func (m *Moment) Fill(
 		return nil, errors.New("another release was deployed meanwhile; give the command again") // I12
 	}
 	kept := systemfile.Leftovers // It goes by the numbers of files, which only a backup changes.
-	if err := systemfile.RemoveAll(s.Head, kept); err != nil {
+	if err := errors.Join(systemfile.RemoveAll(s.Head, kept), deployjobs.Check(s.Head)); err != nil {
 		return nil, err
 	}
 	m.Listing, err = m.Directory(s.Head, m.Record, m.asked)

@@ -65,10 +65,21 @@ func (r *Record) load() (file stored, keys map[string]string, err error) {
 	if keys, err = r.keys(); err != nil {
 		return file, nil, err
 	}
-	if err := systemfile.DeployJobs.Load(r.view, &file); err != nil && !errors.Is(err, syscall.ENOENT) {
-		return file, nil, fmt.Errorf("read which jobs have run: %w", err)
+	file, err = read(r.view)
+	return file, keys, err
+}
+
+func read(view *volume.View) (file stored, _ error) {
+	if err := systemfile.DeployJobs.Load(view, &file); err != nil && !errors.Is(err, syscall.ENOENT) {
+		return file, fmt.Errorf("read which jobs have run: %w", err)
 	}
-	return file, keys, nil
+	return file, nil
+}
+
+// Check returns an error if a view has a record that cannot be read. A restore calls it before any member has the view.
+func Check(view *volume.View) error {
+	_, err := read(view)
+	return err
 }
 
 // Due names the release's jobs that have yet to succeed.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/deployjobs"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/state/systemfile"
@@ -82,5 +83,5 @@ func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budget
 	if err != nil {
 		return fmt.Errorf("restore the request IDs, which must fit the disk, and any tenant's terms: %w", err)
 	}
-	return nil
+	return deployjobs.Check(head)
 }

@@ -5,6 +5,7 @@ package systemfile
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 
@@ -12,26 +13,37 @@ import (
 )
 
 // File is a name under [volume.SystemInode]. A restore of a backup drops each but [DeployJobs].
-type File struct{ name string }
+type File struct {
+	name string
+	// maxBytes is checked before the file is read, since a tenant can edit a backup, and a hole costs it nothing.
+	maxBytes int64
+}
 
 // All are declared here, so that [RemoveAll] can miss none. A restore refuses a file that it does not know.
 var (
-	Releases  = declare("releases")
-	Jobs      = declare("jobs")
-	Alarm     = declare("alarm") // which only a volume of 0.4.0 has
-	Leftovers = declare("leftovers")
-	Logout    = declare("logout") // which only `readers: auto` writes
-	SlowStart = declare("slow-start")
+	Releases  = declare("releases", 128<<20)
+	Jobs      = declare("jobs", 16<<20)
+	Alarm     = declare("alarm", 64<<10) // which only a volume of 0.4.0 has
+	Leftovers = declare("leftovers", 64<<10)
+	Logout    = declare("logout", 64<<10) // which only `readers: auto` writes
+	SlowStart = declare("slow-start", 64<<10)
 
 	// DeployJobs says what has been done to the app's data, and so goes wherever that does.
-	DeployJobs = declare("deploy-jobs")
+	DeployJobs = declare("deploy-jobs", 1<<20)
 
 	all []File
 )
 
-func declare(name string) File {
-	all = append(all, File{name})
-	return File{name}
+func declare(name string, maxBytes int64) File {
+	all = append(all, File{name, maxBytes})
+	return File{name, maxBytes}
+}
+
+func (f File) checkSize(bytes int64) error {
+	if bytes > f.maxBytes {
+		return fmt.Errorf("the file %s has %d bytes, and may have %d: %w", f.name, bytes, f.maxBytes, syscall.EFBIG)
+	}
+	return nil
 }
 
 // RemoveAll takes every File out of a view, except [DeployJobs] and those that are kept.
@@ -57,6 +69,9 @@ func (f File) draft() string { return f.name + ".draft" }
 // Load reads the file into value. The error is [syscall.ENOENT] if there is no such file.
 func (f File) Load(view *volume.View, value any) error {
 	attr, err := f.Stat(view)
+	if err == nil {
+		err = f.checkSize(attr.Size)
+	}
 	if err != nil {
 		return err
 	}
@@ -70,6 +85,9 @@ func (f File) Load(view *volume.View, value any) error {
 // Store replaces the file by a rename, so a cut may be sealed at any moment. It must not run twice at once.
 func (f File) Store(head *volume.View, value any) error {
 	data, err := json.Marshal(value)
+	if err == nil {
+		err = f.checkSize(int64(len(data)))
+	}
 	if err != nil {
 		return err
 	}
