@@ -132,6 +132,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Seventy sites with delays](seventy-sites.md) | What kept 70 nodes from running on one machine, and what do they cost? |
 | [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
+| [Secrets that no spec refers to any more](withheld-secrets.md) | Who gets a secret after a rollback? |
 | [Paths that a tenant chooses](paths-from-tenants.md) | How does a node open them as root, and stay inside their root? |
 | [Stock kernels](stock-kernels.md) | What differs on the kernels that users have, and how does a node find out? |
 | [Running a command](exec.md) | How does a shell in the primary show only what is saved? |

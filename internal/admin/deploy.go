@@ -47,6 +47,7 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	first := release.Request{Reason: "deploy", Code: request.code(declared)}
 	if request.Restore {
 		first.Reason, first.EarlierCallers, first.FormerHosts = "restore", request.Callers, request.Hosts
+		first.Confined = request.ConfinedSecrets
 		if err := s.checkSafeguards(r.Context(), request, declared); err != nil {
 			return Deployed{}, err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // maxRequestIDBytes bounds what a caller can put in a service's release history.
@@ -132,7 +133,8 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 	}
 	code.Spec.NamesAtEth0 = target.Spec.NamesAtEth0 // No spec's text can ask for the names that the target had.
 	reason := fmt.Sprint(release.ReasonRollback, target.Number)
-	deployed, err := s.roll(r.Context(), service, request.Rollout, release.Request{Reason: reason, Code: code}, progress)
+	change := release.Request{Reason: reason, Code: code, Variables: target.Variables}
+	deployed, err := s.roll(r.Context(), service, request.Rollout, change, progress)
 	// A default may have changed since the target ran. A repeat of a rollback that has succeeded is no such case.
 	isOtherCode := request.To == 0 || !target.Equal(history.Current().Code) && history.SinceChange()[0].Reason != reason
 	if err == nil && isOtherCode && deployed.Release == cmp.Or(request.From, history.Current().Number) {
@@ -200,6 +202,7 @@ func (s *Server) seal(name string, rollout Rollout, request release.Request) (_ 
 		return request, errorf(Invalid, "the request needs an id of up to %d bytes", maxRequestIDBytes)
 	}
 	request.ID, request.Unrehearsed, request.Forced = rollout.ID, rollout.Unrehearsed, rollout.Force
+	request.MayWithhold = s.Peers.Gate().Allows(version.WithheldSecrets)
 	request.Set, err = s.Vault.Seal(name, rollout.Secrets)
 	if err != nil {
 		return request, errorf(Invalid, "%v", err)
@@ -284,6 +287,10 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	}
 	deployed := Deployed{Summary: s.summarize(service), Unchanged: outcome.Unchanged}
 	deployed.Warnings = slices.Concat(outcome.Warnings, exposure{&s.Config}.warnings(ctx, &service))
+	if len(now.Withheld) > 0 && request.Code != nil {
+		deployed.Warnings = append(deployed.Warnings, fmt.Sprintf("No container gets these secrets, since only an "+
+			"earlier spec refers to them: %s. `driftwell secrets unset` removes them.", strings.Join(now.Withheld, ", ")))
+	}
 	deployed.Release, deployed.Image, deployed.Stopped = now.Number, now.ImageDigest, now.Spec.Stopped
 	return deployed, nil
 }

@@ -208,6 +208,7 @@ func (x *restoration) awaitInstances(ctx context.Context, restored release.Relea
 // nextHistory returns the moment's release history, with one more release if the spec or the secrets are to differ.
 func (x *restoration) nextHistory() (release.History, error) {
 	request := release.Request{Reason: x.reason(), Code: x.Deployment.code(x.declared)}
+	request.Confined = x.history.Current().ConfinedWith(x.moment.LatestConfined())
 	if hasInstances(x.moment.Record) {
 		request.Code = new(request.Code.WithRoomOf(x.moment.Record.Spec))
 	}

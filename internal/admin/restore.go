@@ -281,6 +281,7 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 	first := release.Request{
 		Reason: x.reason(), Code: x.Deployment.code(x.declared), EarlierCallers: x.history.Callers(),
 		FormerHosts: slices.Concat([]string{former.Spec.Name}, former.Spec.Hosts, former.FormerHosts),
+		Confined:    former.ConfinedWith(x.moment.LatestConfined()),
 	}
 	// No request may make an empty instance for a key before its own has been restored.
 	first.Code.Spec.Stopped = x.declared.HasInstances()

@@ -32,6 +32,8 @@ type Release struct {
 	ImageDigest string `json:"image_digest"`
 	// Secrets has their values, since the volume has them only as one cluster can read them.
 	Secrets map[string]string `json:"secrets,omitempty"`
+	// Withheld names those that no container gets.
+	Withheld []string `json:"withheld,omitempty"`
 	// Sources lets a restored service recognise the session tokens and keys that this one has given out.
 	Sources catalog.Sources `json:"sources"`
 	// Recorded says that the timeline had its [Beginning] by then, so that the loss of that shows.

@@ -264,6 +264,7 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
 		request.Callers = append([][]string{original.Idempotency.Caller}, r.Callers...)
 		request.Hosts = slices.Concat([]string{original.Name}, original.Hosts, r.FormerHosts)
+		request.ConfinedSecrets = slices.Concat(original.ReferredSecrets(), r.Withheld)
 	}
 	request.Secrets, err = r.secrets()
 	if err != nil {

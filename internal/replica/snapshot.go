@@ -106,7 +106,8 @@ func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, qui
 	stateBytes, _, _ := view.Usage()
 	manifest, err := json.Marshal(operator.Manifest{
 		Service: box.Service, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
-		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes - view.ReservedBytes(), Secrets: current.SecretNames(), Sources: sources,
+		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes - view.ReservedBytes(),
+		Secrets: current.Needed(), Withheld: current.Withheld, Sources: sources,
 		Callers: release.CallersBeside(current.Spec.Idempotency.Caller, history.Callers()), FormerHosts: current.FormerHosts, Unquiet: !quiet,
 	})
 	if err != nil {

@@ -47,7 +47,7 @@ var (
 // is wrong, under the given file name. It takes any spec that has ever been deployed.
 func Parse(file string, data []byte) (Spec, error) { return parseSpec(file, data, false) }
 
-// ParseNew is [Parse] for a spec that its author can still mend. It also refuses routes that cannot be meant.
+// ParseNew is [Parse] for a spec that its author can still mend. It also refuses what cannot be meant.
 func ParseNew(file string, data []byte) (Spec, error) { return parseSpec(file, data, true) }
 
 func parseSpec(file string, data []byte, isNew bool) (Spec, error) {
@@ -185,6 +185,7 @@ func (s *Spec) read(root value, isNew bool) {
 	}
 	if isNew {
 		s.checkIntents(valid)
+		s.checkSecretRefs(root)
 	}
 	s.checkHome(given["home"])
 	if s.Private && len(s.Queues) > 0 {

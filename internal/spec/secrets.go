@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"go.yaml.in/yaml/v4"
 )
 
 // SecretRefPrefix begins a reference to a secret.
@@ -49,6 +51,55 @@ func (s Spec) ReferredSecrets() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// SecretsInPlaceOf returns the secrets from which the spec makes a variable, if a secret of the variable's own name
+// would have no part in it. It also reports whether that is so in every container.
+func (s Spec) SecretsInPlaceOf(variable string) (names []string, everywhere bool) {
+	if referred := s.ReferredSecrets(); len(referred) == 0 || slices.Contains(referred, variable) {
+		return nil, false
+	}
+	everywhere = true
+	for _, c := range s.Containers() {
+		refs := secretRef.FindAllStringSubmatch(c.Env[variable], -1)
+		everywhere = everywhere && len(refs) > 0
+		for _, ref := range refs {
+			names = append(names, ref[1])
+		}
+	}
+	return names, everywhere
+}
+
+// filledKeys matches the keys whose values [Sidecar.ReplaceTexts] covers.
+var filledKeys = regexp.MustCompile(`(?s)^(sidecars\.[^.]+\.)?(env\..*|command|health_check\.command)$`)
+
+// checkSecretRefs refuses each reference that would reach its container as text, where it would serve as a password.
+func (s Spec) checkSecretRefs(v value) {
+	switch v.node.Kind {
+	case yaml.SequenceNode:
+		for _, item := range v.node.Content {
+			s.checkSecretRefs(v.at(item, v.key))
+		}
+	case yaml.MappingNode:
+		for pair := range slices.Chunk(v.node.Content, 2) {
+			s.checkSecretRefs(v.at(pair[1], strings.TrimPrefix(v.key+"."+pair[0].Value, ".")))
+		}
+	default:
+		s.checkSecretRefsIn(v)
+	}
+}
+
+func (s Spec) checkSecretRefsIn(text value) {
+	switch {
+	case !strings.Contains(text.node.Value, SecretRefPrefix):
+	case !filledKeys.MatchString(text.key):
+		text.failf("a secret is filled in only in a container's `env`, `command` and `health_check`; " +
+			"refer to it in `env`, and read that variable")
+	case s.SecretsFile == "":
+		text.failf("a spec that refers to secrets must name their .env file, as in `secrets: ./.env`")
+	case strings.Contains(secretRef.ReplaceAllString(text.node.Value, "}"), SecretRefPrefix):
+		text.failf("a reference to a secret must end with }")
+	}
 }
 
 // checkPrograms refuses a secret in the name of a program. If that is not found, events and releases quote it.

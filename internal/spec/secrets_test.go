@@ -1,6 +1,7 @@
 package spec_test
 
 import (
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -49,6 +50,29 @@ func TestAProgramsNameRefersToNoSecret(t *testing.T) {
 		_, err := spec.Parse("", []byte("name: a\nimage: a\nport: 80\nsecrets: a.env\n"+keys))
 		if err == nil || !strings.Contains(err.Error(), "names its program") {
 			t.Errorf("with %s: %v", keys, err)
+		}
+	}
+}
+
+func TestAReferenceThatWouldStayAsTextIsRefused(t *testing.T) {
+	const named, ref = "secrets: a.env\n", "'${secret:A}'"
+	const filled = "env: {a.b: " + ref + "}, command: [a, " + ref + "], health_check: {command: [a, " + ref + "]}"
+	for keys, want := range map[string]string{
+		named + "sidecars: {db: {image: b, " + filled + "}}":              "",
+		named + "env: {A: &a " + ref + "}\ncommand: [a, *a]":              "",
+		"env: {A: " + ref + "}":                                           "must name their .env file",
+		named + "env: {A: '${secret:A'}":                                  "must end with }",
+		named + "schedule: [{cron: '@daily', command: [a, " + ref + "]}]": "schedule.command: a secret is filled in only",
+		named + "files: {/a: {text: " + ref + "}}":                        "filled in only",
+		named + "env: {A: &a " + ref + "}\nfiles: {/a: {text: *a}}":       "filled in only",
+		named + "health: /up/${secret:A}":                                 "filled in only",
+	} {
+		text := []byte("name: a\nimage: a\nport: 80\n" + keys)
+		if _, err := spec.ParseNew("", text); (err != nil) != (want != "") || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("with %s: %v", keys, err)
+		}
+		if _, err := spec.Parse("", text); err != nil {
+			t.Errorf("a service that runs with %s cannot go on: %v", keys, err)
 		}
 	}
 }

@@ -56,4 +56,6 @@ var (
 	UnarchivedInstances = Feature{since: 5}
 	// UnreadCopies lets a follower tell its leader that no read waits for it to hear of commits.
 	UnreadCopies = Feature{since: 5}
+	// WithheldSecrets lets a release record which of its secrets no container gets.
+	WithheldSecrets = Feature{since: 6}
 )

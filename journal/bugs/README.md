@@ -878,3 +878,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A sidecar's scratch filled the node's disk](a-sidecars-scratch-filled-the-disk.md)
 - [With any scratch, /run was on the node's disk](run-was-on-the-disk.md)
 - [An edited backup ended one node after another](an-edited-backup-ended-nodes.md)
+- [A rollback gave one sidecar's secret to every container](a-rollback-gave-a-secret-to-all.md)
+- [A reference to a secret became the password, as text](a-reference-became-the-password.md)

@@ -99,7 +99,7 @@ func (s *shipment) storeRelease(r release.Release) error {
 	}
 	if err := s.timeline.PutRelease(s.ctx, archive.Release{
 		Number: r.Number, Terms: s.terms(), Spec: r.Source, ImageDigest: r.ImageDigest, Secrets: secrets,
-		Sources: s.cfg.Record().AsSource(), Recorded: s.beginning.First != 0,
+		Sources: s.cfg.Record().AsSource(), Recorded: s.beginning.First != 0, Withheld: r.Withheld,
 	}); err != nil {
 		return err
 	}

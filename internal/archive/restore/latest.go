@@ -19,6 +19,12 @@ const Outdated = "the archive may lack the service's last releases. If those rep
 	"back. If they set `private` or `sites`, and it was deleted before the upgrade to 0.4.0, " +
 	"give a --spec that does too"
 
+// LatestConfined names those of [Moment.Secrets] that the service last gave only to references.
+func (m *Moment) LatestConfined() []string {
+	latest, _ := spec.Parse("", []byte(m.latest.Spec)) // It has been deployed.
+	return slices.Concat(m.latest.Withheld, latest.ReferredSecrets())
+}
+
 // timelinesSince returns the moment's timeline and all later ones, newest first.
 func (m *Moment) timelinesSince(ctx context.Context) ([]archive.Timeline, error) {
 	timelines, err := m.Archive.Timelines(ctx, m.Name)

@@ -18,8 +18,8 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/deployjobs"
+	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -154,7 +154,7 @@ func (o *Origin) Present() (*Moment, error) {
 func (o *Origin) serving() archive.Release {
 	return archive.Release{
 		Number: o.Serving.Number, Spec: o.Serving.Source, ImageDigest: o.Serving.ImageDigest, Secrets: o.secrets,
-		Terms: archive.Terms{Tenant: o.Record.Tenant},
+		Terms: archive.Terms{Tenant: o.Record.Tenant}, Withheld: o.Serving.Withheld,
 	}
 }
 

@@ -38,6 +38,8 @@ type Manifest struct {
 	FormerHosts []string `json:"former_hosts,omitempty"`
 	// Secrets are only named. No snapshot holds their values, in any form.
 	Secrets []string `json:"secrets,omitempty"`
+	// Withheld names further secrets, which no container got, and which a restore therefore does not need.
+	Withheld []string `json:"withheld,omitempty"`
 	// Sources lets a restored service recognise the session tokens and keys that this one has given out.
 	Sources catalog.Sources `json:"sources,omitzero"`
 }

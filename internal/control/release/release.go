@@ -83,10 +83,15 @@ type Release struct {
 	Reason  string    `json:"reason"`
 	Code
 	// Secrets holds sealed values, by the names of their variables.
-	Secrets     map[string][]byte `json:"secrets,omitempty"`
-	Unrehearsed bool              `json:"unrehearsed,omitempty"`
-	Forced      bool              `json:"forced,omitempty"`
-	Layers      Layers            `json:"layers,omitzero"`
+	Secrets map[string][]byte `json:"secrets,omitempty"`
+	// Withheld names those that no container gets, since only an earlier spec referred to them.
+	Withheld []string `json:"withheld,omitempty"`
+	// Variables, once the release has a successor, names the secrets that all its containers had. A rollback needs it.
+	Variables []string `json:"variables,omitempty"`
+
+	Unrehearsed bool   `json:"unrehearsed,omitempty"`
+	Forced      bool   `json:"forced,omitempty"`
+	Layers      Layers `json:"layers,omitzero"`
 	// Repeats, after a change of power in one instance alone, is the [Release.Origin] that the instance had.
 	Repeats string `json:"repeats,omitempty"`
 	// ReadersWithdrawn marks a release that had readers only by an earlier default, and has lost them.
@@ -133,6 +138,12 @@ type Request struct {
 	// Set holds sealed values.
 	Set   map[string][]byte
 	Unset []string
+	// Confined names further secrets that may go only where a spec refers to them. Variables names some that may
+	// again go to every container.
+	Confined  []string `json:",omitempty"`
+	Variables []string `json:",omitempty"`
+	// MayWithhold says that the cluster's version allows [Release.Withheld].
+	MayWithhold bool `json:",omitempty"`
 	// Unrehearsed skips the start on a private copy of the state.
 	Unrehearsed bool
 	// Forced lets the release serve even if its app seems to ignore the existing state.
@@ -158,7 +169,7 @@ func (r Release) Origin() string { return cmp.Or(r.Repeats, r.Request) }
 // so an instance needs its own only if it will have no trial start. The request has none of the command's [Consent].
 func Inherit(r Release) Request {
 	return Request{
-		ID: r.Request, Reason: r.Reason, Code: &r.Code, Set: r.Secrets, Inherited: r.Number,
+		ID: r.Request, Reason: r.Reason, Code: &r.Code, Set: r.Secrets, Inherited: r.Number, Confined: r.Withheld,
 		Unrehearsed: r.Unrehearsed || !r.Spec.Stopped,
 	}
 }
@@ -177,11 +188,13 @@ type History []Release
 // Found returns the history of a new service.
 func Found(first Request, now time.Time) History {
 	former := slices.DeleteFunc(first.Code.Spec.Lacks(first.FormerHosts), func(host string) bool { return len(host) > maxHostBytes })
-	return History{{
+	r := Release{
 		Number: max(1, first.Inherited), Request: first.ID, State: Current, Time: now, Reason: first.Reason,
 		Code: *first.Code, Secrets: first.Set,
 		EarlierCallers: CallersBeside(first.Code.Spec.Idempotency.Caller, first.EarlierCallers), FormerHosts: former[:min(len(former), maxFormerHosts)],
-	}}
+	}
+	r.Withheld = r.withholding(first.confinedAfter(Release{}))
+	return History{r}
 }
 
 // CallersBeside returns as many of all as a release keeps, without its own.
@@ -365,6 +378,9 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 		if request.DropOldImages && b[i].State == Superseded {
 			b[i].ImageDropped = true
 		}
+		if request.MayWithhold && b[i].State == Current {
+			b[i].Variables = current.variables()
+		}
 	}
 	return b, next, nil
 }
@@ -375,7 +391,8 @@ func (r Release) runsAs(other Release) bool {
 
 // HasAppOf reports whether two releases have the same code and secrets, whether or not either is stopped.
 func (r Release) HasAppOf(other Release) bool {
-	return r.Equal(other.Code) && maps.EqualFunc(r.Secrets, other.Secrets, bytes.Equal)
+	return r.Equal(other.Code) && maps.EqualFunc(r.Secrets, other.Secrets, bytes.Equal) &&
+		slices.Equal(r.Withheld, other.Withheld)
 }
 
 // after returns what the request makes of the current release.
@@ -413,6 +430,10 @@ func (r Request) after(current Release) (Release, error) {
 	}
 	if err := next.Spec.CheckSecrets(next.SecretNames()); err != nil {
 		return next, Refusal(err.Error())
+	}
+	next.Withheld = next.withholding(r.confinedAfter(current))
+	if err := checkReach(current, next); err != nil && r.Code == nil {
+		return next, err
 	}
 	if err := current.Spec.CheckSuccessor(next.Spec, next.Forced); err != nil {
 		return next, Refusal(err.Error())

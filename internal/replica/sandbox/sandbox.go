@@ -180,8 +180,9 @@ func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) 
 	l.Untried = kind != Reader && (r.State == release.Pending || s.Creating())
 	l.Secrets, err = s.Vault.Open(s.Service.Name, r.Secrets)
 	if err == nil {
-		delete(l.Secrets, spec.ArchiveKeyIDSecret)
-		delete(l.Secrets, spec.ArchiveKeySecret)
+		for _, name := range append([]string{spec.ArchiveKeyIDSecret, spec.ArchiveKeySecret}, r.Withheld...) {
+			delete(l.Secrets, name)
+		}
 		if r.Spec.HasInstances() {
 			l.Secrets[spec.InstanceVariable] = cmp.Or(id.KeyOf(s.Service.Name), spec.TrialKey)
 		}
