@@ -33,7 +33,7 @@ func TestInitFromComposeLeavesNoPasswordInTheSpec(t *testing.T) {
 		"flags":             {command: []string{"/db", "--requirepass", "open sesame", "--admin-token=sesame"}},
 		"a script":          {command: []string{"sh", "-c", "PGPASSWORD='a sesame' psql; curl -u ada:sesame2 x"}},
 		"clients":           {command: []string{"sh", "-c", "mysql -h db -psesame; redis-cli -a sesame2 ping"}},
-		"seen elsewhere":    {env: env{"PASS": "sesame"}, command: []string{"/add-user", "ada", "sesame"}},
+		"seen elsewhere":    {env: env{"PASS": "sesame-1"}, command: []string{"/add-user", "ada", "sesame-1"}},
 		"in a program":      {env: env{"PASS": "redis"}, command: []string{"/bin/redis-server"}},
 		"known from .env":   {command: []string{"/add-user", "ada", "sesame-from-dotenv"}},
 		"like a reference":  {env: env{"A": "${secret:sesame}"}},

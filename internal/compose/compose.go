@@ -16,6 +16,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/compose-spec/compose-go/v2/template"
 	"github.com/compose-spec/compose-go/v2/types"
 
 	"github.com/driftwell/driftwell/internal/container/image"
@@ -94,7 +95,9 @@ type conversion struct {
 	Draft
 	options Options
 	project *types.Project
-	lines   map[place][]string
+	// marked has the services with marks around the passwords that came from variables.
+	marked types.Services
+	lines  map[place][]string
 	// resolved remembers the real paths of the host's files.
 	resolved map[string]string
 	// services are in the order of their names.
@@ -121,12 +124,13 @@ func (c *conversion) refusef(s *service, key, format string, args ...any) {
 // Convert reads a Compose file, with the .env beside it. The draft names files and local images by absolute paths.
 // After an error it has only the refusals so far.
 func Convert(ctx context.Context, file string, options Options) (Draft, error) {
-	project, warnings, err := load(ctx, append([]string{file}, options.Overrides...), options.Environ)
+	files := append([]string{file}, options.Overrides...)
+	project, warnings, err := load(ctx, files, options.Environ, template.Substitute)
 	if err != nil {
 		return Draft{}, err
 	}
 	c := &conversion{Draft: Draft{Project: project.Name, Notes: warnings}, options: options, project: project}
-	c.Scratch = map[string][]string{}
+	c.Scratch, c.marked = map[string][]string{}, loadMarked(ctx, files, options.Environ)
 	c.lines, c.resolved = findLines(project.ComposeFiles), map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(project.Jobs)) {
 		c.Notes = append(c.Notes, name+": This job is left out. Put it under `schedule`, or run it with `driftwell exec`.")

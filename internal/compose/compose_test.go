@@ -176,7 +176,7 @@ func TestSmallDifferencesAreKeptOrNamed(t *testing.T) {
 		"nocopy":  {services: webWith("'one:/data:nocopy'"), want: "nocopy is not carried over"},
 		"a raw env_file": {services: web("ports: [80], env_file: [{path: a.env, format: raw}]"), want: `map[A:"$b" # c]`,
 			files: map[string]string{"a.env": "\uFEFFA=\"$b\" # c\r\n"}},
-		"passwords": {want: "become secrets: A_PASSWORD.",
+		"passwords": {want: "become secrets: A_PASSWORD, B_PASSWORD, C_PASSWORD, DB_PWD, WEB_PASSWORD.",
 			services: web("ports: [80], command: [--requirepass, x], " +
 				"environment: {A: 'redis://:x@a', B: 'Host=a;Password=x', C: 'u:x@tcp(a)/b', D: 'http://u@a:80/', DB_PWD: x}")},
 	})

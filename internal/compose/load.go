@@ -51,8 +51,13 @@ func parseRaw(r io.Reader, file string, into map[string]string, lookUp func(stri
 	return nil
 }
 
+// substitution fills in the variables of one value.
+type substitution func(text string, variables template.Mapping) (string, error)
+
 // load reads a project as Docker Compose would, and returns the library's warnings with it.
-func load(ctx context.Context, files, environ []string) (project *types.Project, warnings []string, err error) {
+func load(
+	ctx context.Context, files, environ []string, substitute substitution,
+) (project *types.Project, warnings []string, err error) {
 	registerRawFormat()
 	defer func() {
 		if failure := recover(); failure != nil { // the library asserts the types of some values before it validates them
@@ -78,7 +83,7 @@ func load(ctx context.Context, files, environ []string) (project *types.Project,
 	}
 	options, err := cli.NewProjectOptions(files, cli.WithEnv(environ),
 		cli.WithEnvFiles(envFiles(dir, environ)...), cli.WithDotEnv,
-		cli.WithDefaultProfiles(), cli.WithLoadOptions(func(o *loader.Options) { boundCost(o, &warnings) }))
+		cli.WithDefaultProfiles(), cli.WithLoadOptions(func(o *loader.Options) { boundCost(o, substitute, &warnings) }))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -87,7 +92,7 @@ func load(ctx context.Context, files, environ []string) (project *types.Project,
 }
 
 // boundCost turns off what a short file could make expensive.
-func boundCost(o *loader.Options, warnings *[]string) {
+func boundCost(o *loader.Options, substitute substitution, warnings *[]string) {
 	if o.Interpolate == nil { // the library also applies its options while it only looks for the file
 		return
 	}
@@ -100,7 +105,7 @@ func boundCost(o *loader.Options, warnings *[]string) {
 		if strings.Count(text, "${") > maxVariablesInValue {
 			return "", errors.New("one value has too many variables")
 		}
-		return template.Substitute(text, variables)
+		return substitute(text, variables)
 	}
 	// The library would make an entry for every port of a range. The first can stand for them all.
 	o.Interpolate.TypeCastMapping = maps.Clone(o.Interpolate.TypeCastMapping)

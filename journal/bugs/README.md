@@ -880,3 +880,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An edited backup ended one node after another](an-edited-backup-ended-nodes.md)
 - [A rollback gave one sidecar's secret to every container](a-rollback-gave-a-secret-to-all.md)
 - [A reference to a secret became the password, as text](a-reference-became-the-password.md)
+- [`init --compose` cut a password out of the data's path](init-cut-a-password-out-of-a-path.md)
+- [`init --compose` tied variables that had one value](init-tied-equal-passwords.md)
