@@ -4,7 +4,7 @@ SHELL := bash
 
 TAGS := -tags seccomp
 # The commit of the last release.
-RELEASED := d08790f1
+RELEASED := 168e7f81
 LINT := .cache/bin/golangci-lint
 NFPM := .cache/bin/nfpm
 GO_TEST := go test $(TAGS) -count 1
@@ -96,7 +96,7 @@ unit threads e2e upgrade compare promises-short: can-test
 .PHONY: promises test-examples old-programs moves soak soak-archive soak-instances soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 # The releases before the last, whose data must still open.
-OLDER := 5eba9b2 ee1446f eb61d048 60fc4d91
+OLDER := 5eba9b2 ee1446f eb61d048 60fc4d91 d08790f1
 
 ## promises: the black-box check of test/promises/promises.md, with JOBS clusters side by side (some hours in series; SCENARIOS chooses some)
 JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
@@ -141,9 +141,9 @@ stock-kernels:
 
 ## cluster-create: `driftwell cluster create` against sshd and systemd in emulated guests (30 minutes on 4 cores; PARTS chooses some)
 .PHONY: cluster-create
-cluster-create: $(CURDIR)/build/driftwell-$(RELEASED)
+cluster-create: $(CURDIR)/build/driftwell-$(RELEASED) $(CURDIR)/build/driftwell-d08790f1
 	@scripts/setup --guests
-	RELEASED=$< test/kernels/create $(PARTS)
+	RELEASED=$< TOO_OLD=$(word 2,$^) test/kernels/create $(PARTS)
 
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run

@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // namesPerService bounds the names that a tenant can hold by having used them.
@@ -49,13 +48,7 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	if err != nil {
 		return declared, "", err
 	}
-	declared = declared.WithNamesAtEth0()
-	if err := checkNewKeys(declared, s.Peers.Gate().Allows); err != nil {
-		return declared, "", err
-	}
-	if s.Peers.Gate().Allows(version.Layers) {
-		declared = declared.WithLayers()
-	}
+	declared = declared.WithNamesAtEth0().WithLayers()
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}

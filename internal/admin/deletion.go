@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/retire"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Deleted is the result of a deletion.
@@ -86,7 +85,7 @@ func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force
 	if stopped.Unarchived != nil {
 		done.Unarchived = stopped.Unarchived.Error()
 	}
-	if stopped.Reported != nil && hasInstances(service) && s.Peers.Gate().Allows(version.UnarchivedInstances) {
+	if stopped.Reported != nil && hasInstances(service) {
 		stopped.Reported.Last.InstancesUnarchived = stopped.Unarchived != nil || !request.Archived
 	}
 	return done, s.eraseStopped(context.WithoutCancel(ctx), service, stopped.Reported)

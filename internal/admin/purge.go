@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // purgeTimeout allows for large copies on slow disks. A node goes on erasing after it.
@@ -58,7 +57,7 @@ func (p purges) secureReplaced(ctx context.Context, service catalog.Service, liv
 		return !e.At.IsZero() && !e.Archived && e.Incarnation >= service.DeployedAs
 	})
 	mayBeOwed := isOwed || hasInstances(service) // An instance's restore shows only in its own record.
-	if !mayBeOwed || !p.Peers.Gate().Allows(version.SecuredRemains) {
+	if !mayBeOwed {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, secureTimeout)

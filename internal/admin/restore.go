@@ -25,8 +25,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/layers"
-	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -213,10 +211,6 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	x.history, err = x.moment.Fill(ctx, x.staged, x.progress)
 	if err != nil {
 		return err
-	}
-	_, noLayers := x.staged.Head.Lookup(volume.RootInode, layers.Dir)
-	if noLayers == nil && !x.Peers.Gate().Allows(version.Layers) {
-		return errorf(Conflict, "that state has containers' layers; restore it after `driftwell upgrade finish`")
 	}
 	if former := x.history.Current().Spec; !slices.Equal(former.Directories(), x.declared.Directories()) {
 		return errorf(Invalid, "the state is in %s; restore it with those directories, and then deploy the new spec",

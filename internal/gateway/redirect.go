@@ -6,14 +6,13 @@ import (
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // numberRedirect marks a read's redirect to a write, if the client sends a key. That write may be one that the client
 // has already made on its way here, and the primary would take it for a retry.
 func (v *clientRequest) numberRedirect(status int, h http.Header) {
 	isKeyedRead := !v.seen.Write && v.r.Header.Get(headerKey) != ""
-	if !isKeyedRead || h.Get("Location") == "" || !v.cfg.Gate.Allows(version.HopNumbers) {
+	if !isKeyedRead || h.Get("Location") == "" {
 		return
 	}
 	next := &http.Request{Method: v.r.Method, Host: v.r.Host, Header: v.r.Header}

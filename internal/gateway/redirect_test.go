@@ -7,7 +7,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func redirectingTo(location string, wasWrite *bool) memberFunc {
@@ -21,23 +20,18 @@ func redirectingTo(location string, wasWrite *bool) memberFunc {
 func TestOnlyAKeyedReadsRedirectToAWriteIsNumbered(t *testing.T) {
 	for _, c := range []struct {
 		uri, key, location, want string
-		isWrite, isUpgrading     bool
+		isWrite                  bool
 	}{
 		{uri: "/back", key: "k", location: "/pay?a=b#c", want: "/pay?a=b&driftwell-hop=0#c"},
 		{uri: "/back", key: "k", location: "pay", want: "/pay?driftwell-hop=0"},
 		{uri: "/back", location: "/pay", want: "/pay"},
 		{uri: "/back", key: "k", location: "/list", want: "/list"},
 		{uri: "/back", key: "k", location: "https://bank.example/pay", want: "https://bank.example/pay"},
-		{uri: "/back", key: "k", location: "/pay", want: "/pay", isUpgrading: true},
 		{uri: "/pay", key: "k", location: "/pay", want: "/pay", isWrite: true},
 		{uri: "/back?driftwell-hop=2", key: "k", location: "/pay", want: "/pay", isWrite: true},
 	} {
 		testkit.Bubble(t, func(t *testing.T) {
-			w := newWorld(t, func(cfg *Config) {
-				if c.isUpgrading {
-					cfg.Gate = version.NewGate(version.Oldest)
-				}
-			})
+			w := newWorld(t)
 			w.redeploy("writes: [GET /pay]\n")
 			var wasWrite bool
 			w.set("a", redirectingTo(c.location, &wasWrite))

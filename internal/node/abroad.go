@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/tunnel"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 var errNoHTTPS = errors.New("it does not serve HTTPS yet")
@@ -22,7 +21,7 @@ var errNoHTTPS = errors.New("it does not serve HTTPS yet")
 func (n *node) passesOn(host string) bool {
 	sites := n.directory().sitesOf(host)
 	isAbroad := len(sites) > 0 && !slices.Contains(sites, n.Site)
-	return isAbroad && n.peers.Gate().Allows(version.Passages) && len(n.gatewaysFor(host)) > 0
+	return isAbroad && len(n.gatewaysFor(host)) > 0
 }
 
 // gatewaysFor returns the nodes that may end the TLS connections for a host.

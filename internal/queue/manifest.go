@@ -15,7 +15,6 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -104,9 +103,9 @@ func (s Service) isGone(service id.Service) bool {
 	return s.ShowsDeleted != nil && s.ShowsDeleted(service)
 }
 
-// completeManifest marks the manifest of the open log as whole, once no earlier release can write to that.
+// completeManifest marks the manifest of the open log as whole, if it lacks no service.
 func (q *Queue) completeManifest() {
-	if !q.manifestIsWhole.Load() && !q.manifestLacksSome.Load() && q.cfg.Gate.Allows(version.QueueManifests) {
+	if !q.manifestIsWhole.Load() && !q.manifestLacksSome.Load() {
 		q.manifestIsWhole.Store(createEmpty(q.cfg.FS, q.cfg.Dir, wholeManifestFile) == nil)
 	}
 }

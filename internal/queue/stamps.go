@@ -13,7 +13,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // A gateway accepts a write only with a stamp that is fresh enough for the write to wait out its lifetime. It cannot
@@ -286,10 +285,7 @@ func (q *Queue) tellStamp(ctx context.Context, _ id.Node, m *message) (string, e
 	ctx, cancel := context.WithTimeout(ctx, callTimeout/2) // A leader may be waiting for a quorum that it has lost.
 	defer cancel()
 	reading, err := q.cfg.ReadStamp(ctx, m.service)
-	reply := stampReply{Age: reading.Age, Name: reading.Name, Lag: reading.Lag, FromLedger: true}
-	if q.cfg.Gate.Allows(version.EarlierStamps) { // All that is stored and sent of them comes from here.
-		reply.Earlier = reading.Earlier
-	}
+	reply := stampReply{Age: reading.Age, Name: reading.Name, Lag: reading.Lag, Earlier: reading.Earlier, FromLedger: true}
 	if err != nil {
 		held := q.stamps.heldOf(m.service)
 		if held == nil {

@@ -24,7 +24,7 @@ func mayCache(dir string) bool {
 	return true
 }
 
-// WithLayers returns the spec as a fully upgraded cluster deploys it.
+// WithLayers returns the spec as it is deployed.
 func (s Spec) WithLayers() Spec {
 	s.Layered = true
 	return s
@@ -35,14 +35,6 @@ func (s Spec) HasLayer(c Sidecar) bool { return s.Layered && !c.IsScratch(wholeR
 
 // HasState reports whether any container has a `state`.
 func (s Spec) HasState() bool { return len(s.Directories()) > 0 }
-
-// NeedsLayers reports whether the previous release would refuse the spec.
-func (s Spec) NeedsLayers() bool {
-	hasRootScratch := func(c Sidecar) bool { return len(c.RootScratch) > 0 }
-	hasSidecarScratch := func(dir Directory) bool { return dir.Sidecar != "" && len(s.ScratchIn(dir)) > 0 }
-	return !s.HasState() || slices.ContainsFunc(s.Containers(), hasRootScratch) ||
-		slices.ContainsFunc(s.Directories(), hasSidecarScratch)
-}
 
 // IsScratch reports whether an absolute path is within the container's [Settings.RootScratch].
 func (s Settings) IsScratch(name string) bool {

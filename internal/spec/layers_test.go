@@ -13,18 +13,18 @@ func parseWith(text string) spec.Spec { return testkit.Must(spec.Parse("", []byt
 
 func TestScratchIsInStateOrInTheRoot(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                                      "[] [] true",
-		"state: /a\nscratch: [b, /a/c]":         "[b c] [] false",
-		"state: /a\nscratch: [b, /var/log/]":    "[b] [/var/log] true",
-		"state: /var/db\nscratch: [/var]":       "[] [/var] true",
-		"state: /a\nscratch: /":                 "[] [/] true",
-		"state: /a\nscratch: [/ab]":             "[] [/ab] true",
-		"sidecars: {db: {image: a, state: /a}}": "[] [] false",
-		"sidecars: {db: {image: a, state: /a, scratch: [b]}}":    "[sidecars/db/a/b] [] true",
-		"sidecars: {db: {image: a, state: /a}}\nscratch: [/a/b]": "[] [/a/b] true",
+		"":                                      "[] []",
+		"state: /a\nscratch: [b, /a/c]":         "[b c] []",
+		"state: /a\nscratch: [b, /var/log/]":    "[b] [/var/log]",
+		"state: /var/db\nscratch: [/var]":       "[] [/var]",
+		"state: /a\nscratch: /":                 "[] [/]",
+		"state: /a\nscratch: [/ab]":             "[] [/ab]",
+		"sidecars: {db: {image: a, state: /a}}": "[] []",
+		"sidecars: {db: {image: a, state: /a, scratch: [b]}}":    "[sidecars/db/a/b] []",
+		"sidecars: {db: {image: a, state: /a}}\nscratch: [/a/b]": "[] [/a/b]",
 	} {
 		s := parseWith(text)
-		if got := fmt.Sprint(s.Scratch, s.RootScratch, s.NeedsLayers()); got != want {
+		if got := fmt.Sprint(s.Scratch, s.RootScratch); got != want {
 			t.Errorf("%q: got %s, want %s", text, got, want)
 		}
 	}

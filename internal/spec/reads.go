@@ -31,9 +31,6 @@ func (r Read) Equal(other Read) bool {
 
 func (r Read) isByBody() bool { return r.GraphQL != "" || len(r.JSONRPC) > 0 }
 
-// HasReadsByBody reports whether any read has `graphql` or `jsonrpc`.
-func (s Spec) HasReadsByBody() bool { return slices.ContainsFunc(s.Reads, Read.isByBody) }
-
 // ByBody says which bodies make a request a read, and at what level.
 type ByBody struct {
 	rpc.Reads

@@ -17,7 +17,7 @@ import (
 // fromEachReleaseWithArchives runs a test on three sites that begin with each program that has archives and instances.
 func fromEachReleaseWithArchives(t *testing.T, test func(*testing.T, mixedCluster)) {
 	t.Parallel()
-	for _, program := range []string{programAt("60fc4d91"), previousProgram()} {
+	for _, program := range []string{programAt("60fc4d91"), programAt("d08790f1"), previousProgram()} {
 		t.Run(filepath.Base(program), func(t *testing.T) {
 			test(t, upOn(t, program, 4*time.Millisecond, opsEurope...))
 		})

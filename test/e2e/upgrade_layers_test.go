@@ -6,22 +6,18 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
 func TestAServiceGetsItsLayerAtItsFirstDeployAfterAnUpgrade(t *testing.T) {
-	c := mixedUp(t)
+	c := upOn(t, programAt("d08790f1"), 4*time.Millisecond, opsEurope...)
 	spec := drawerSpec().With(rig.Spec{"state": "/data"})
 	s := c.Deploy(spec, "--primary", "london")
 	s.Expect("200", "london-1", "PUT /file/data/index", "saved")
-	for _, node := range c.Nodes() {
-		c.restartWith(newProgram(), node.Name)
-	}
-	withScratch := spec.With(rig.Spec{"scratch": []string{"/var/log"}})
-	expectRefusal(c.Cluster, deployArgs(c.Cluster, withScratch), "upgrade finish")
-	c.finishUpgrade()
+	c.stopAllAndUpgrade()
 	s.Await("a warning", func(seen status.Service) bool {
 		return strings.Contains(fmt.Sprint(seen.Warnings), "Deploy it again")
 	})

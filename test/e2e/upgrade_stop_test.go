@@ -158,7 +158,9 @@ func TestTokensOutliveARestoreOfABackupFromBeforeAnUpgrade(t *testing.T) {
 // The operator upgrades one node, and is told to stop all. Until then the others go on.
 func TestANodeThatIsTooOldForAnUpgradeNodeByNodeIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{programAt("5eba9b2"), programAt("eb61d048"), programAt("60fc4d91")} {
+	for _, program := range []string{
+		programAt("5eba9b2"), programAt("eb61d048"), programAt("60fc4d91"), programAt("d08790f1"),
+	} {
 		t.Run(filepath.Base(program), func(t *testing.T) {
 			c := upOn(t, program, 4*time.Millisecond, "london", "paris", "rome")
 			s := c.Deploy(kioskSpec("kiosk"), "--primary", "paris")

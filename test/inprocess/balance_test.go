@@ -25,7 +25,6 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // requestGap is long, since what counts is the CPU that a request claims.
@@ -249,7 +248,6 @@ func TestWhatACrowdedNodeMustKeep(t *testing.T) {
 		"what may go nowhere":    {sites: "abc", spec: "f: 0\nsites: [a]\n"},
 		"all, beside a drain":    {sites: "aaxy", then: drain},
 		"all, in a dev cluster":  {sites: "aabc", prepare: func(m *machine) { m.sharedHost.Store(1) }},
-		"all, at version 4":      {sites: "aabc", prepare: func(m *machine) { m.version = version.Oldest }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/driftwell/driftwell/internal/consensus/group"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // A clean stop leaves a proof, and keeps the memo. These scripts are for the rules by which the two go together.
@@ -134,17 +131,6 @@ func withEachClaimOnADisk(t *testing.T, script func(s *scene, stop func(*node)))
 	})
 	t.Run("0.4.0 stops", func(t *testing.T) {
 		s := newNearScene(t, 1)
-		s.version = version.NewGate(version.Oldest)
-		for _, n := range s.nodes[:3] { // A run keeps the gate that it began with.
-			n.kill()
-			n.boot()
-		}
-		s.expectWritesAgain()
-		if s.leader() != s.primary {
-			s.handOver(s.leader(), s.primary.name, group.Swap{})
-		}
-		s.wait(2 * time.Second)
-		clear(s.Counts)
 		script(s, func(n *node) { s.stop(n, func() { n.stopAsVersion4(); n.kill() }) })
 		s.expect("stop of version 4", 1)
 	})

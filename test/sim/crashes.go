@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // idleMachine stands by with its disk and its memory, while a copy of that disk runs elsewhere.
@@ -94,9 +93,6 @@ func (w *world) stopProcess(n *node) {
 			n.prepareReboot()
 			w.die(n)
 		default:
-			if !w.version.Allows(version.ClaimsInMemos) && w.oneIn(2) {
-				n.stopAsVersion4()
-			}
 			w.die(n)
 		}
 	}

@@ -16,7 +16,6 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -52,9 +51,6 @@ func (r *Configuration) codeDepartures(c wire.Codec) {
 
 // recordAcknowledgements puts what this leader knows of each member's log into the next configuration.
 func (g *Group) recordAcknowledgements(next *Configuration) {
-	if !g.options.Version.Allows(version.Departures) {
-		return
-	}
 	for i := range next.Members {
 		m := &next.Members[i]
 		m.Acknowledged = g.acknowledgedBy(m.ID)

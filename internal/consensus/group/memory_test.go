@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // newTrio always makes the same group, so a second one is a snapshot of the first, memory and all.
@@ -338,15 +337,6 @@ func TestALogFallsShortByItsLengthOrByAConfigurationThatItLacks(t *testing.T) {
 		if got := g.hasGoneBackSinceLeaving(&Configuration{Departures: []Departure{d}}); got != want {
 			t.Errorf("with %d entries and the configuration at %d, got %t for %+v", last, at, got, d)
 		}
-	}
-}
-
-func TestAConfigurationRecordsNoAcknowledgementsInMidUpgrade(t *testing.T) {
-	c := &cluster{t: t, version: version.NewGate(version.Oldest)}
-	c.form(1, []id.Node{"a", "b", "c"}, nil, []id.Node{"d", "e", "f"})
-	r := c.moveAway().group.newest()
-	if r.Departures != nil || slices.ContainsFunc(r.Members, func(m Member) bool { return m.Acknowledged.Through != 0 }) {
-		t.Errorf("it has what the previous release would drop: %+v", *r)
 	}
 }
 

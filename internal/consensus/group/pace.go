@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -69,7 +68,7 @@ func (g *Group) measurePace() {
 		p.timed, p.commitTime = 0, g.now-p.timedAt
 	}
 	followsWithCopy := g.leader.id != 0 && g.lead == nil && g.copy.present
-	p.unread = followsWithCopy && p.grewAt-p.wantedAt >= unreadAfter && g.options.Version.Allows(version.UnreadCopies)
+	p.unread = followsWithCopy && p.grewAt-p.wantedAt >= unreadAfter
 }
 
 // Read tells the Group that its copy has been asked for a read.

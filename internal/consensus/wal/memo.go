@@ -33,7 +33,7 @@ type MemoFile struct {
 //	slot   sum:8 length:2 content
 //
 // The first slot has the [frameID] of the latest frame twice, one after the other: in the short form, which is all that
-// the previous release reads and writes, and in full. Each other slot is empty, or has a log's name and its memo.
+// the first releases read and write, and in full. Each other slot is empty, or has a log's name and its memo.
 const (
 	slotBytes       = 512
 	slotHeaderBytes = 10

@@ -1,8 +1,8 @@
 package image
 
 // A layer takes a name that begins with ".wh." for a deletion, and a node's disk may not hold every extended
-// attribute. So a seed that has those, or hard links, travels as one file, which is a tar of it. The previous release
-// refuses such a seed, since it is no directory.
+// attribute. So a seed that has those, or hard links, travels as one file, which is a tar of it. Releases before 0.5.0
+// refuse such a seed, since it is no directory.
 
 import (
 	"archive/tar"

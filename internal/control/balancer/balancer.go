@@ -1,7 +1,7 @@
 // Package balancer keeps one node's [capacity.Account], tells the other nodes of it, and sheds work when it is crowded.
 //
 // It only advises. No request or repair waits for it, and each move is a request that the service's leader may refuse.
-// It does nothing until the cluster's version has [version.Balancing]. [Balancer.Run] owns its goroutines.
+// [Balancer.Run] owns its goroutines.
 package balancer
 
 import (
@@ -19,7 +19,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -105,11 +104,6 @@ func (b *Balancer) now() time.Duration { return time.Since(b.began) }
 func (b *Balancer) Run(ctx context.Context) {
 	if b.cfg.Read == nil {
 		return
-	}
-	for !b.cfg.Peers.Gate().Allows(version.Balancing) {
-		if !notify.Sleep(ctx, interval) {
-			return
-		}
 	}
 	var shedding sync.WaitGroup
 	defer shedding.Wait()

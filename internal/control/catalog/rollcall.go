@@ -63,7 +63,7 @@ func (r *rollCall) tally(nodes map[id.Node]Node) (absent []id.Node, isEnough boo
 // rollCallIsOn reports whether one has begun and not ended. A seal takes its place. The caller holds mu.
 func (m *Mirror) rollCallIsOn() bool {
 	call := &m.seal.rollCall
-	return !m.seal.sealed && call.beganAt > max(call.endedAt, m.seal.revision) && m.holdsRollCalls()
+	return !m.seal.sealed && call.beganAt > max(call.endedAt, m.seal.revision)
 }
 
 // RollCall returns whom a catalog that has restarted waits for, and whether it does.

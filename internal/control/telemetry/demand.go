@@ -15,7 +15,6 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // DemandMethod gives a node a [DemandReport], and has no reply.
@@ -118,9 +117,6 @@ func (t *Demand) toReport(service string) *serviceDemand {
 // CountStream notes a stream at this node's gateway, until ended is called.
 // Its end is reported too, or the planner would take somebody else's stream for it.
 func (t *Demand) CountStream(service string) (ended func()) {
-	if !t.Peers.Gate().Allows(version.StreamCounts) {
-		return func() {}
-	}
 	t.addStreams(service, 1)
 	return func() { t.addStreams(service, -1) }
 }

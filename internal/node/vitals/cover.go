@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -77,7 +76,7 @@ func (c *Cover) Run(ctx context.Context) {
 	wasCovered := false
 	hasWork := func() bool { return wasCovered || c.own().Strained() }
 	for c.cfg.OwnChanged.Until(ctx, hasWork) == nil {
-		if c.cfg.InRotation() && c.cfg.Peers.Gate().Allows(version.Covers) {
+		if c.cfg.InRotation() {
 			c.plead(ctx)
 		}
 		by, isCovered := c.by()

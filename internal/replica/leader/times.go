@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // AppTimes returns how long the app last took to start and to stop under this member's leaders.
@@ -33,7 +32,7 @@ func slowestStart(head *volume.View) (took time.Duration) {
 
 // noteSlowStart keeps that in the volume, where the next primary finds it.
 func (l *Leader) noteSlowStart(head *volume.View, took time.Duration) {
-	if took < leastSlowStart || !l.cfg.Gate.Allows(version.SlowStarts) || took <= slowestStart(head) {
+	if took < leastSlowStart || took <= slowestStart(head) {
 		return
 	}
 	err := systemfile.SlowStart.Store(head, took)

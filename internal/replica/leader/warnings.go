@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // largestAge is how long a search for the largest files is good for.
@@ -25,7 +24,7 @@ type largest struct {
 func (l *Leader) FileWarnings() (warnings []string) {
 	warnings = l.litterWarnings()
 	current := l.cfg.Store.Releases().Current
-	if !current.Spec.Layered && l.cfg.Gate.Allows(version.Layers) {
+	if !current.Spec.Layered {
 		warnings = append(warnings, noLayersWarning)
 	}
 	view := l.cfg.Store.Volume.View()

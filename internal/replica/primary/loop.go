@@ -16,7 +16,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // withoutHopNumber returns a request as the app is to see it.
@@ -40,7 +39,7 @@ func asReadsLeadTo(req *exchange.Request) *exchange.Request {
 
 // numberLoop adds that number to a redirect, if to follow it would repeat a request of the attempt's chain.
 func (p *Primary) numberLoop(a *attempt, req *exchange.Request, response *exchange.Answer) {
-	if response.Status/100 != 3 || req.Queued || !p.cfg.Gate.Allows(version.HopNumbers) {
+	if response.Status/100 != 3 || req.Queued {
 		return
 	}
 	if _, _, isGateways := exchange.ParseOwnKey(req.Key); isGateways { // The next request gets another.

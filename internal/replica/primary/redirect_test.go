@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func (r *rig) sendKeyed(key, method, uri string) *call {
@@ -235,16 +234,13 @@ func TestARedirectToItselfEndsAtTheLimitOnHops(t *testing.T) {
 	})
 }
 
-func TestNoHopIsNumberedUnderAGatewaysKeyOrBeforeTheUpgradeHasFinished(t *testing.T) {
+func TestNoHopIsNumberedUnderAGatewaysKey(t *testing.T) {
 	withRig(t, func(r *rig) {
 		keyless := r.sendKeyed(exchange.OwnKey(r.service.Incarnation, 0), "POST", "/again")
 		r.expect(keyless, "")
 		if location := keyless.response.Header.Get("Location"); location != "#end" {
 			t.Errorf("a client with no key is sent to %s", location)
 		}
-		r.gate = version.NewGate(version.Oldest)
-		r.failOver()
-		r.expectRedirect("POST", "/again", "", "#end")
 	})
 }
 

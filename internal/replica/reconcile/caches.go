@@ -14,7 +14,6 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/partial"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // renewCachesEvery is short, since a witness that is new or has restarted waits for the next time.
@@ -22,7 +21,7 @@ const renewCachesEvery = 2 * time.Second
 
 // edges returns the nodes that may keep a cache.
 func (r *Reconciler) edges(g mover.Group, topology telemetry.Topology) (edges []placement.Edge) {
-	if !r.cfg.Spec().CanUsePartialCopies() || !r.cfg.Peers.Gate().Allows(version.Caches) {
+	if !r.cfg.Spec().CanUsePartialCopies() {
 		return nil
 	}
 	neededBytes, fits := diskspace.ForCopy(r.stateBytes()), map[id.Site]bool{}
