@@ -97,3 +97,10 @@ longest stops of 0.3 s and 10.6 s; the second includes a blackout. Each figure i
 The in-process tests of directories had been restoring that way, and so now try the way that users get. Every decoder stays, and 0.3.0 has joined the releases that `make upgrade` takes through a full stop.
 
 Tests that made old data by holding the version at 3 now edit the stored data instead. Two expected failures went, since they needed a cluster that runs at version 3. A third passes with 0.4.0 as the old node.
+
+## From 0.5.0 on
+
+`Oldest` is 5 and `Newest` is 6, so the 21 rows of version 5 went. That ends the mixed clusters in which an independent test found a failed release's mark dropped by an old node, and a spec that the old release could not restore.
+
+One script of the simulation had a member stop as 0.4.0 did, beside holders that ran at version 4. No holder can now write a proof in that form, and the script failed, as a cluster of 0.4.0 and 0.6.0 would. Such proofs can still be on a disk after a full stop,
+so the script now edits the stored proofs, and keeps its checks. The random simulation no longer stops a member in that way.

@@ -131,6 +131,7 @@ func withEachClaimOnADisk(t *testing.T, script func(s *scene, stop func(*node)))
 	})
 	t.Run("0.4.0 stops", func(t *testing.T) {
 		s := newNearScene(t, 1)
+		s.editLog = (*node).storeProofsAsVersion4
 		script(s, func(n *node) { s.stop(n, func() { n.stopAsVersion4(); n.kill() }) })
 		s.expect("stop of version 4", 1)
 	})

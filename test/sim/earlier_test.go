@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -57,5 +60,18 @@ func (n *node) stopAsVersion4() {
 	memo.holders = memo.claimHolders
 	if err := n.log().SetMemo(wire.Encode(memo.code)); err != nil {
 		n.w.failf("%s: %w", n.name, err)
+	}
+}
+
+// storeProofsAsVersion4 drops the last field of a member's state, which says of each proof that it excludes a memo.
+func (n *node) storeProofsAsVersion4() {
+	const tag, mostProofs = 6, 5
+	for proofs := 1; proofs <= mostProofs; proofs++ {
+		field := wire.Encode(func(c wire.Codec) {
+			c.TaggedRecord(tag, true, func(c wire.Codec) { c.Flags(slices.Repeat([]*bool{new(true)}, proofs)...) })
+		})
+		if state, hasField := bytes.CutSuffix(n.log().State(), field); hasField {
+			n.check(n.log().SetState(state))
+		}
 	}
 }

@@ -165,6 +165,9 @@ func (n *node) boot() {
 		return
 	}
 	w.checker.synced(n)
+	if w.editLog != nil {
+		w.editLog(n)
+	}
 	if n.openMachine() && (slices.Contains(w.hints, n.name) || n.log().State() != nil || n.harmed) {
 		n.start()
 	}
