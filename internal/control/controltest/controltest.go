@@ -160,9 +160,10 @@ func (c *Cluster) Config(self catalog.Node) catalog.Config {
 }
 
 // FreeAddr returns a loopback address on which nothing listens. Its IP address
-// is drawn at random, so that tests that run at once do not take each other's.
+// is drawn at random, so that tests that run at once do not take each other's. It avoids
+// those of development clusters, which route parts of 127.128.0.0/9 away from the loopback.
 func FreeAddr(t testing.TB) string {
-	ip := net.IPv4(127, byte(1+rand.N(254)), byte(rand.N(256)), byte(1+rand.N(254)))
+	ip := net.IPv4(127, byte(3+rand.N(125)), byte(rand.N(256)), byte(1+rand.N(254)))
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
 	testkit.Check(t, err)
 	testkit.Check(t, listener.Close())
