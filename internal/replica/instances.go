@@ -5,7 +5,6 @@ package replica
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -92,16 +91,13 @@ func (h *Host) saveRecordAs(instance id.Service, record catalog.Service) error {
 	saving := &h.saving[int(instance.Incarnation)%len(h.saving)]
 	saving.Lock()
 	defer saving.Unlock()
-	saved, err := h.loadRecord(instance)
+	var saved catalog.Service
+	isChecked, err := disk.ReadJSON(h.Disk, h.recordPath(instance), &saved)
 	isBehind := saved.State == catalog.Ready && record.State == catalog.Creating
-	if err == nil && (isBehind || directory.BeliefOf(saved) == directory.BeliefOf(record)) {
+	if err == nil && (isBehind || isChecked && directory.BeliefOf(saved) == directory.BeliefOf(record)) {
 		return nil
 	}
-	data, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	return disk.WriteWhole(h.Disk, h.recordPath(instance), data)
+	return disk.WriteJSON(h.Disk, h.recordPath(instance), record)
 }
 
 // savePromotion leaves the mirror as it is, so that no gateway uses the instance before enough members have saved it.
@@ -125,11 +121,8 @@ func (h *Host) recordOfHeld(held id.Service) (catalog.Service, bool) {
 }
 
 func (h *Host) loadRecord(instance id.Service) (record catalog.Service, _ error) {
-	data, err := disk.ReadWhole(h.Disk, h.recordPath(instance))
-	if err != nil {
-		return record, err
-	}
-	return record, json.Unmarshal(data, &record)
+	_, err := disk.ReadJSON(h.Disk, h.recordPath(instance), &record)
+	return record, err
 }
 
 // HeldInstances returns those of which the node has files or a log, by name.

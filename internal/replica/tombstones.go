@@ -4,7 +4,6 @@ package replica
 // disks are all lost, so its key would be refused for good. Each member therefore keeps the tombstone for the census.
 
 import (
-	"encoding/json"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -37,9 +36,8 @@ func (h *Host) keepTombstone(ended id.Service) {
 	if keys, _ := h.Disk.List(dir); len(keys) >= maxTombstones && !slices.Contains(keys, id.KeyOf(ended.Name)) {
 		return
 	}
-	data, _ := json.Marshal(record) // It came from a mirror.
 	err := errors.Join(h.Disk.MkdirAll(dir), h.Disk.SyncDir(h.tombstonesDir()), h.Disk.SyncDir(h.Dir),
-		disk.WriteWhole(h.Disk, filepath.Join(dir, id.KeyOf(ended.Name)), data))
+		disk.WriteJSON(h.Disk, filepath.Join(dir, id.KeyOf(ended.Name)), record))
 	if err != nil { // A full disk must not keep the files from being erased.
 		h.Logger.Warn("keeping an instance's tombstone", "service", ended, "error", err)
 	}
@@ -57,8 +55,8 @@ func (h *Host) tombstoned(parent id.Service) (instances []id.Service) {
 // recallTombstone gives the mirror any that the node has kept under an instance's name, and can read.
 func (h *Host) recallTombstone(parent id.Service, name string) {
 	var record catalog.Service
-	data, err := disk.ReadWhole(h.Disk, filepath.Join(h.tombstonesOf(parent), id.KeyOf(name)))
-	if err == nil && json.Unmarshal(data, &record) == nil && record.ID.Name == name {
+	_, err := disk.ReadJSON(h.Disk, filepath.Join(h.tombstonesOf(parent), id.KeyOf(name)), &record)
+	if err == nil && record.ID.Name == name {
 		_ = h.Catalog.Learn(record)
 	}
 }
