@@ -99,7 +99,8 @@ func (r *run) ask(ctx context.Context, step plan.Step) (warned map[string][]int,
 
 // request sends a machine only what the step needs.
 func (r *run) request(ctx context.Context, action plan.Action, m plan.Machine) (request agent.Request, err error) {
-	request = agent.Request{Action: action, Authority: r.state.Home.Authority, Site: m.Site, Address: m.Address}
+	site := r.state.SiteOf(m)
+	request = agent.Request{Action: action, Authority: r.state.Home.Authority, Site: site, Address: m.Address}
 	switch action {
 	case plan.Examine:
 		request.Files = r.state.FilesFor(m)
@@ -116,7 +117,7 @@ func (r *run) request(ctx context.Context, action plan.Action, m plan.Machine) (
 		request.Credentials, err = r.home.credentialsOf(m.Name)
 	case plan.Join:
 		err = r.withClient(ctx, func(ctx context.Context, client *admin.Client) error {
-			invitation := admin.Invitation{Node: m.Name, Site: m.Site, Expires: time.Now().Add(invitationLife)}
+			invitation := admin.Invitation{Node: m.Name, Site: site, Expires: time.Now().Add(invitationLife)}
 			token, err := client.Invite(ctx, r.home.authority, invitation)
 			request.Token = token.String()
 			return err
@@ -162,7 +163,8 @@ func (r *run) survey(ctx context.Context, client *admin.Client) error {
 	}
 	cluster := &plan.Cluster{Version: status.Version}
 	for _, n := range nodes {
-		cluster.Nodes = append(cluster.Nodes, plan.Node{Place: placeOf(n.Name, n.Addr), Version: n.Version, Up: n.Up})
+		node := plan.Node{Place: placeOf(n.Name, n.Addr), Site: n.Site, Version: n.Version, Up: n.Up}
+		cluster.Nodes = append(cluster.Nodes, node)
 	}
 	cluster.Revoked, err = client.Revoked(ctx)
 	if err != nil {

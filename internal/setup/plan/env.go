@@ -151,16 +151,16 @@ func lookUp(flags []Flag, name string) (value string, found bool) {
 func (e Env) withFlags(flags ...Flag) Env {
 	for _, flag := range flags {
 		if value, ok := lookUp(e.Flags(), flag.Name); !ok || value != flag.Value {
-			e = e.replaceFlags([]string{flag.Name}, flag)
+			e = e.replaceFlags(func(old Flag) bool { return old.Name == flag.Name }, flag)
 		}
 	}
 	return e
 }
 
-// replaceFlags removes the flags with those names, and appends others.
-func (e Env) replaceFlags(names []string, added ...Flag) Env {
+// replaceFlags removes the flags that match, and appends others.
+func (e Env) replaceFlags(matches func(Flag) bool, added ...Flag) Env {
 	phrases, quote := e.phrases()
-	phrases = slices.DeleteFunc(phrases, func(phrase []string) bool { return slices.Contains(names, flagOf(phrase).Name) })
+	phrases = slices.DeleteFunc(phrases, func(phrase []string) bool { return matches(flagOf(phrase)) })
 	for _, flag := range added {
 		phrases = append(phrases, flag.phrase())
 	}

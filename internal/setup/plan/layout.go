@@ -25,11 +25,16 @@ var facingClients = []Flag{
 	{"gateway", ":80"}, {"https", ":443"}, {"https-only", ""}, {"acme", ""}, {"drain", "15s"},
 }
 
-// clusterWide are the flags that a new machine takes from a member. The others say something of one machine.
-var clusterWide = []string{
-	"gateway", "https", "https-only", "https-certificates", "acme", "acme-email", "acme-directory", "acme-roots",
-	"drain", "archive", "archive-keep", "trusted-proxies", "trusted-headers", "tenant-ports",
+// ofOneMachine are the flags that a new machine does not take from a member. It takes all others, so that a flag which
+// guards the cluster cannot be forgotten here.
+var ofOneMachine = []string{
+	"name", "site", "location", "capacity", "dir", "runtime-dir", "credentials", "peer", "admin", "advertise", "source-ip",
+	"public-ip", "dns", "dns-geoip", "dns-networks", "lease-host", "trust-memory", "trust-clock", "trust-tenants",
+	"write-log",
 }
+
+// chosenByARun are the flags that an earlier run may have left on a new machine, beside [facingClients].
+var chosenByARun = []string{"archive", "acme-email", "acme-directory", "acme-roots", "dns", "public-ip"}
 
 // Founders returns the first machines at different sites, or those that an earlier run chose.
 func (s *State) Founders() (founders []Place) {
@@ -49,6 +54,16 @@ func (s *State) isNew() bool { return s.Home.Authority == "" || s.Home.Founding 
 
 func (s *State) isFounder(m Machine) bool {
 	return s.isNew() && slices.ContainsFunc(s.Founders(), func(p Place) bool { return p.Node == m.NodeName() })
+}
+
+// SiteOf returns the site at which a new machine joins. One that has lost its disk returns to that of its node.
+func (s *State) SiteOf(m Machine) id.Site {
+	if s.Cluster != nil {
+		if i := slices.IndexFunc(s.Cluster.Nodes, func(n Node) bool { return n.Node == m.Name }); i >= 0 {
+			return s.Cluster.Nodes[i].Site
+		}
+	}
+	return m.Site
 }
 
 // Domain is the cluster's.
@@ -76,7 +91,7 @@ func (s *State) firstFiles(m Machine) Files {
 	variables := m.Files.Node.StoreVariables()
 	if i := slices.IndexFunc(s.Machines, Machine.IsMember); i >= 0 {
 		model := s.Machines[i].Files
-		flags = slices.DeleteFunc(model.Node.Flags(), func(f Flag) bool { return !slices.Contains(clusterWide, f.Name) })
+		flags = slices.DeleteFunc(model.Node.Flags(), func(f Flag) bool { return slices.Contains(ofOneMachine, f.Name) })
 		for j, flag := range flags { // The member may listen at an address of its own.
 			if flag.Name == "gateway" || flag.Name == "https" {
 				flags[j].Value = flag.Value[max(0, strings.LastIndex(flag.Value, ":")):]
@@ -89,9 +104,15 @@ func (s *State) firstFiles(m Machine) Files {
 		flags = append(flags, Flag{"dns", netip.AddrPortFrom(m.Local, dnsPort).String()})
 	}
 	flags = append(flags, Flag{"public-ip", m.Address.String()})
-	replaced := slices.Concat(clusterWide, []string{"dns", "public-ip"})
+	isReplaced := func(own Flag) bool {
+		if own.Name == "outbound-deny" { // Each adds to the others, and none may be lost.
+			return slices.Contains(flags, own)
+		}
+		_, isGiven := lookUp(slices.Concat(flags, facingClients), own.Name)
+		return isGiven || slices.Contains(chosenByARun, own.Name)
+	}
 	// The variables come last, wherever they stood, so that the same wish always gives the same text.
-	files.Node = files.Node.without(IsStoreVariable).replaceFlags(replaced, flags...).withFlags(s.Wish.Flags...)
+	files.Node = files.Node.without(IsStoreVariable).replaceFlags(isReplaced, flags...).withFlags(s.Wish.Flags...)
 	files.Node = files.Node.withStoreVariables(variables)
 	return files
 }

@@ -41,7 +41,8 @@ type simulated struct {
 	running struct {
 		node, catalog string
 	}
-	isRegistered bool
+	// registeredAt is the site in the node's record, if it has one.
+	registeredAt id.Site
 }
 
 func release(minor int) Build {
@@ -139,7 +140,7 @@ func (w *world) take(s *State, step Step) error {
 		return w.wait()
 	case Settle:
 		for _, m := range w.machines {
-			w.require(!m.isRegistered || m.NodeUnit.Running, "the cluster cannot settle without %s", m.Name)
+			w.require(m.registeredAt == "" || m.NodeUnit.Running, "the cluster cannot settle without %s", m.Name)
 		}
 		w.isSettled = true
 		return w.wait()
@@ -174,7 +175,8 @@ func (w *world) wait() error {
 func (w *world) writesOf(s *State, action Action, i int) []func() {
 	m := w.machines[i]
 	claim := func() { m.Authority = w.home.Authority }
-	certify := func() { m.Node, m.Joined = m.Name, []Flag{{"site", string(m.Site)}, {"domain", s.Domain()}} }
+	site := s.SiteOf(s.Machines[i])
+	certify := func() { m.Node, m.Joined = m.Name, []Flag{{"site", string(site)}, {"domain", s.Domain()}} }
 	switch action {
 	case Install:
 		w.isSettled = false
@@ -223,7 +225,7 @@ func (w *world) restart(m *simulated, matches func(Unit) bool) (writes []func())
 		cycle(&m.CatalogUnit, &m.running.catalog, m.catalogWouldRun())
 	}
 	cycle(&m.NodeUnit, &m.running.node, m.nodeWouldRun())
-	return append(writes, func() { m.isRegistered = true })
+	return append(writes, func() { m.registeredAt = id.Site(m.flag("site")) })
 }
 
 func (m *simulated) catalogWouldRun() string {
@@ -235,8 +237,9 @@ func (m *simulated) nodeWouldRun() string { return fmt.Sprint(m.Program, m.HasUn
 func (w *world) survey() *Cluster {
 	cluster, up := &Cluster{Version: version.Newest}, 0
 	for _, m := range slices.Concat(w.machines, w.unnamed) {
-		if m.isRegistered {
-			cluster.Nodes = append(cluster.Nodes, Node{Place: Place{m.Name, m.Address}, Up: m.NodeUnit.Running})
+		if m.registeredAt != "" {
+			node := Node{Place: Place{m.Name, m.Address}, Site: m.registeredAt, Up: m.NodeUnit.Running}
+			cluster.Nodes = append(cluster.Nodes, node)
 		}
 		if m.CatalogUnit.Running {
 			up++

@@ -98,11 +98,15 @@ func (s *State) checkSettings(m Machine) error {
 	case m.IsNamed && m.Name != m.Node:
 		return fmt.Errorf("is the node %s, and cannot be renamed to %s", m.Node, m.Name)
 	case m.IsSited && string(m.Site) != m.flag("site"):
-		return fmt.Errorf("is at the site %s: see \"Changing a node's site\" in docs/operating.md", m.flag("site"))
+		return errOtherSite(m.flag("site"))
 	case hasOtherDomain:
 		return fmt.Errorf("serves the domain %q, and not %s", m.flag("domain"), s.Wish.Domain)
 	}
 	return nil
+}
+
+func errOtherSite(site string) error {
+	return fmt.Errorf("is at the site %s: see \"Changing a node's site\" in docs/operating.md", site)
 }
 
 // checkName lets a new machine have a node's name only if it is that node's machine with an empty disk.
@@ -128,6 +132,9 @@ func (s *State) checkName(m Machine) error {
 		if node.Node == m.Name && (node.Up || node.Address != m.Address) {
 			return fmt.Errorf("cannot be %s, since another machine is: name it as in NAME=%s", m.Name, m.Destination)
 		}
+	}
+	if site := s.SiteOf(m); m.IsSited && site != m.Site {
+		return errOtherSite(string(site))
 	}
 	if s.Cluster != nil && slices.Contains(s.Cluster.Catalog, string(m.Name)) && s.firstCatalog(m) == "" {
 		return fmt.Errorf("was a member of the catalog, and can take its place again only if you also name the "+

@@ -133,6 +133,7 @@ type Cluster struct {
 // Node is one of the cluster's, whether or not the operator has named its machine.
 type Node struct {
 	Place
+	Site    id.Site
 	Version string
 	Up      bool
 }
