@@ -50,6 +50,7 @@ func (s *Server) statusOf(ctx context.Context, name string) (status.Service, err
 	if record, _ := s.Catalog.Service(name); err == nil {
 		reported.Ports = exposure{&s.Config}.describe(&record)
 		reported.Warnings = append(reported.Warnings, exposure{&s.Config}.warnings(ctx, &record)...)
+		s.countQueuedWrites(ctx, record, &reported)
 		if hasInstances(record) {
 			instancesAPI{s}.addStatus(ctx, record, &reported)
 		}

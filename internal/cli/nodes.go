@@ -36,7 +36,8 @@ func newNodeSubcommands() []*cobra.Command {
 
 func newNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, if they answer, and their load", Args: exactArgs()}
-	wait := cmd.Flags().Bool("wait", false, "first wait until all nodes are up and all services fully redundant, so that one node can be restarted")
+	wait := cmd.Flags().Bool("wait", false,
+		"first wait until all nodes and the catalog are up and all services redundant, so that one machine can be restarted")
 	return withResult(cmd, printNodes, func(ctx context.Context, client *admin.Client, _ []string) ([]admin.NodeStatus, error) {
 		if *wait {
 			if err := awaitSettled(cmd.Context(), cmd, client); err != nil {
@@ -48,6 +49,11 @@ func newNodesCommand() *cobra.Command {
 		if seal.Unreachable {
 			note(cmd, "Warning: the node that answered cannot reach the catalog. Services go on, "+
 				"but deploys fail until most of the catalog's members are up and within reach.")
+		}
+		if !seal.Unreachable && !*wait {
+			if absent, _ := client.AbsentCatalogMembers(ctx); len(absent) > 0 {
+				note(cmd, "Warning: %s.", printable(describeAbsent(absent).Error()))
+			}
 		}
 		if seal.Sealed {
 			note(cmd, "Warning: %s.", printable(seal.Problem))
@@ -65,6 +71,10 @@ func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
 	}
 	header := []string{"NAME", "SITE", "UP", "DRAINING", "SIGNER", "RTT", "GATEWAY", "PEER", "VERSION"}
 	err := printTable(cmd, append(header, "CPU", "MEMORY", "DISK", "IF-SITE-LOST"), rows)
+	if groups := groupByOutboundRules(nodes); len(groups) > 1 {
+		note(cmd, "Warning: what an app can reach depends on where it runs, since these groups of nodes differ in "+
+			"--outbound-allow or --outbound-deny: %s.", printable(strings.Join(groups, "; ")))
+	}
 	for _, n := range nodes {
 		if n.Problem != "" {
 			note(cmd, "%s is down: %s", n.Name, printable(n.Problem))
@@ -76,6 +86,21 @@ func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
 		}
 	}
 	return err
+}
+
+// groupByOutboundRules returns a list of nodes for each set of rules. It leaves out nodes that do not tell theirs.
+func groupByOutboundRules(nodes []admin.NodeStatus) (groups []string) {
+	names := map[string][]string{}
+	for _, n := range nodes {
+		if n.OutboundRules != "" {
+			names[n.OutboundRules] = append(names[n.OutboundRules], string(n.Name))
+		}
+	}
+	for _, group := range names {
+		groups = append(groups, strings.Join(group, ", "))
+	}
+	slices.Sort(groups)
+	return groups
 }
 
 // accountCells gives the shares of a node's CPU, memory and disk in use, and the worst share after a site's loss.
@@ -145,6 +170,11 @@ func checkSettled(ctx context.Context, client *admin.Client, starts *starts) err
 			return fmt.Errorf("the node %s: %s", n.Name, n.Problem)
 		}
 	}
+	if absent, err := client.AbsentCatalogMembers(ctx); err != nil {
+		return fmt.Errorf("the catalog: %w", err)
+	} else if len(absent) > 0 {
+		return describeAbsent(absent)
+	}
 	services, err := client.List(ctx)
 	if err != nil {
 		return fmt.Errorf("the cluster: %w", err)
@@ -157,6 +187,11 @@ func checkSettled(ctx context.Context, client *admin.Client, starts *starts) err
 		}
 	}
 	return asking.Wait()
+}
+
+func describeAbsent(members []string) error {
+	return fmt.Errorf("the catalog's member at %s: it takes no part. Start it, or if it has lost its disk, "+
+		"see \"Replacing a catalog member\" in docs/disasters.md", strings.Join(members, " and "))
 }
 
 func checkRedundant(ctx context.Context, client *admin.Client, name string, starts *starts) error {

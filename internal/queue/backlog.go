@@ -431,8 +431,14 @@ func (b *backlog) compact() {
 func (b *backlog) depth() (d Depth) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	oldest := time.Duration(math.MaxInt64)
+	if len(b.entries) == 0 {
+		return Depth{Node: b.q.self}
+	}
+	oldest, v := time.Duration(math.MaxInt64), b.q.view(b.q.cfg.Service(b.service.Name))
 	for e := range b.inOrder {
+		if !v.isSecured(e) {
+			d.Exposed++
+		}
 		if e.state == Waiting {
 			d.Waiting, oldest = d.Waiting+1, min(oldest, e.since)
 		}

@@ -882,3 +882,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A reference to a secret became the password, as text](a-reference-became-the-password.md)
 - [`init --compose` cut a password out of the data's path](init-cut-a-password-out-of-a-path.md)
 - [`init --compose` tied variables that had one value](init-tied-equal-passwords.md)
+- [A service was called redundant while its queued writes were on one disk](redundant-forgot-queued-writes.md)
+- [Nothing showed a dead member of the catalog](nothing-showed-a-dead-catalog-member.md)
+- [A machine that `cluster create` added lacked `--outbound-deny`](an-added-machine-lacked-outbound-deny.md)
+- [A reinstalled machine became a site of its own](a-reinstalled-machine-changed-its-site.md)
+- [One flipped bit in a member's record stopped an instance everywhere](a-flipped-bit-in-a-record-stopped-an-instance.md)
+- [A test drew an address that a lossy cluster had taken](a-test-drew-an-address-of-a-lossy-cluster.md)

@@ -19,7 +19,7 @@ groups:
           summary: "Driftwell, not the app, fails {{ $value | humanizePercentage }} of the requests for {{ $labels.service }}"
 
       - alert: DriftwellRedundancyLost
-        expr: min by (service) (driftwell_service_redundant) == 0
+        expr: min by (service) (driftwell_service_redundant) == 0 or max by (service) (driftwell_queue_exposed) > 0
         for: 5m
         labels: {severity: page}
         annotations:

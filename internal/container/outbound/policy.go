@@ -2,6 +2,8 @@ package outbound
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
@@ -44,6 +46,15 @@ type Rules struct {
 	Allow, Deny []netip.Prefix
 	// Resolvers answer apps' DNS queries. None means those of /etc/resolv.conf.
 	Resolvers []netip.AddrPort
+}
+
+// Digest is equal for rules that open and close the same networks, in whatever order.
+func (r Rules) Digest() string {
+	inOrder := func(networks []netip.Prefix) []netip.Prefix {
+		return slices.Compact(slices.SortedFunc(slices.Values(networks), netip.Prefix.Compare))
+	}
+	sum := sha256.Sum256(fmt.Append(nil, inOrder(r.Allow), inOrder(r.Deny)))
+	return hex.EncodeToString(sum[:8])
 }
 
 // Policy says where apps may connect to: by default, anywhere on the public

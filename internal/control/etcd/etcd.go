@@ -124,7 +124,8 @@ func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	settings := c.settings(trusted, token)
 	var up uptime
 	start := startMark{newFirstTask()}
-	settings.GRPCAdditionalServerOptions = append(g.options(c.Dir, start), grpc.ChainUnaryInterceptor(up.report))
+	reports := grpc.ChainUnaryInterceptor(up.report, c.reportAbsent)
+	settings.GRPCAdditionalServerOptions = append(g.options(c.Dir, start), reports)
 	var least slog.LevelVar
 	least.Set(slog.LevelError)
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), &least).WithOptions(zap.WithPanicHook(explainer{c})))

@@ -87,9 +87,14 @@ func (c Config) generationOf(token string) (string, error) {
 	return cluster.ID().String(), nil
 }
 
+func (c Config) memberClient() *http.Client {
+	transport := &http.Transport{TLSClientConfig: c.Credentials.CatalogTLS(), DisableKeepAlives: true}
+	return &http.Client{Timeout: askTimeout, Transport: transport}
+}
+
 // askOthers returns the answers of the members that can be reached.
 func (c Config) askOthers(ctx context.Context) (answers []answer) {
-	client := &http.Client{Timeout: askTimeout, Transport: &http.Transport{TLSClientConfig: c.Credentials.CatalogTLS(), DisableKeepAlives: true}}
+	client := c.memberClient()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for name, address := range c.Cluster {
