@@ -39,7 +39,7 @@ func startProcess(t *testing.T, app images.App, first string) *process {
 		t.Fatal(err)
 	}
 	// On a loopback address of its own, nothing takes the port while the app is down.
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 3+rand.N(125), rand.N(250), 1+rand.N(250)))
 	if err != nil {
 		t.Fatal(err)
 	}
