@@ -12,7 +12,7 @@ asks more of such a file system than apps do. Without whiteouts, no file of the 
 | Whiteouts | A file whose type is "character device". The volume stores no device number, so it is always 0:0. | The index, cuts, sums, transfers and archives carry a file's mode already. None needed a new field. |
 | `RENAME_WHITEOUT` | One step of the view. | A cut between the rename and the whiteout would show the image's file under both names. |
 | `user.overlay.origin` | Stored empty, which the kernel reads as "unknown". | Its value is a handle of a file on one node's disk. |
-| `O_TMPFILE` | A file with no links, which the next primary drops as it drops any deleted file. | Apps use it in `/tmp`. With it, an overlay copies a file up without a name. |
+| `O_TMPFILE` | A file with no links, which the next primary drops as it drops any deleted file. | Apps use it in `/tmp`. With it, an overlay copies a file up without a name. Layers [no longer have it](bugs/a-changed-file-of-the-image-was-unusable.md). |
 
 Whiteouts, and the emptying of `origin`, apply only below one directory of the volume, which the mount is told of once
 the cluster's version allows layers. One switch for the whole mount was the first idea. But any process may make a

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -15,7 +14,13 @@ import (
 // A link can give such a file a name at any moment, and a cut must then have all of its bytes. So passes flush it from
 // the start, like a file with a name, though the view withholds its bytes until then. With O_EXCL the kernel refuses
 // that link, and passes leave the file out.
+//
+// A layer has no such files. An overlay would use them to copy the image's files up, and a kernel without Linux's
+// commit e348eecd4d8f would then look each copy up under its temporary name for ever, and fail with ESTALE.
 func (fs *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	if fs.isLayerNode(volume.Inode(in.NodeId)) {
+		return fuse.ENOTSUP
+	}
 	if fs.nodes.crowded() {
 		return errTooManyOpen
 	}
@@ -40,9 +45,6 @@ func (fs *fileSystem) makeTmpfile(in *fuse.CreateIn, now int64, out *fuse.EntryO
 	defer fs.view.Release(attr.Inode)
 	if err := fs.enter(attr, dir, fmt.Sprint("#", attr.Inode), out); err != nil { // as /proc shows it
 		return err
-	}
-	if _, isApps := layers.Locate(fs.nodes.path(attr.Inode)); !isApps && fs.isLayerNode(dir) { // An overlay copies up.
-		fs.view.Publish(attr.Inode)
 	}
 	fs.noteMade(attr.Inode)
 	fs.nodes.withNode(attr.Inode, func(n *node) { n.touched, n.bornUnnamed = true, true })

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestATemporaryFileIsInNoCutUntilItIsLinked(t *testing.T) {
@@ -28,4 +29,35 @@ func TestATemporaryFileIsInNoCutUntilItIsLinked(t *testing.T) {
 	p.must(call{Op: "write", Slot: 2, Text: "still cached"}, call{Op: "linkSlot", Slot: 2, To: "kept"})
 	p.commit()
 	sameTree(t, "the cut", committedTree(t, p.volume), p.must(call{Op: "tree"}).Tree)
+}
+
+func TestATemporaryFileThatIsClosedDuringAPassSparesTheMount(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.must(call{Op: "open", Path: ".", Flags: unix.O_TMPFILE | os.O_RDWR, Mode: 0o600}, call{Op: "write", Text: "x"})
+	inode := p.fs.nodes.listWritable()[0]
+	p.flushMu.Lock()
+	defer p.flushMu.Unlock()
+	mend := testkit.Must(p.askAboutDoubts(map[volume.Inode][]int64{inode: {0}}))
+	p.must(call{Op: "close"})
+	eventually(t, "the file is gone", func() bool {
+		check(t, p.flush())
+		_, err := p.head.GetAttr(inode)
+		return err != nil
+	})
+	check(t, mend())
+}
+
+// An overlay copies files up with O_TMPFILE if it can, and most kernels then lose track of the copy.
+func TestALayerHasNoTemporaryFiles(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), withLayers)
+	temporary := call{Op: "open", Path: ".", Flags: unix.O_TMPFILE | os.O_RDWR, Mode: 0o600}
+	p.must(temporary, call{Op: "overlay", Path: makeImage(t)})
+	p.mustFail(unix.EOPNOTSUPP, temporary)
+	p.must(create(1, "edited"), call{Op: "write", Slot: 1, Text: "new"})
+	p.commit()
+	p.must(call{Op: "close", Slot: 1}, call{Op: "cat", Path: "edited"})
+	p.must(call{Op: "rename", Path: "moved", To: "edited"})
+	if copies := p.server.Requests()["create"]; copies < 2 {
+		t.Errorf("the overlay has copied two files up, and made %d under a name", copies)
+	}
 }

@@ -59,13 +59,6 @@ func (w *View) withholdIfNameless(ino Inode) {
 	d.withheld[ino] = h
 }
 
-// Publish stops withholding a file that is sure to get a name. Its bytes then travel as they come, and not all at once.
-func (w *View) Publish(ino Inode) {
-	w.lock()
-	defer w.unlock()
-	w.draft.publish(ino)
-}
-
 // publish has the next version take a file as the draft has it.
 func (d *draft) publish(ino Inode) {
 	if d.withheld[ino] != nil {
