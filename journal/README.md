@@ -27,6 +27,7 @@ The reviewers and testers that these pages mention were language models that had
 | [One limit for a write](one-limit-for-a-write.md) | When is a write over, whatever its client and its response do? |
 | [TCP ports and private services](ports.md) | How do other protocols reach a primary, and what may one service tell another before it commits? |
 | [A record of transactions under faults](transactions-under-faults.md) | Does either hold lose a commit or show what is later undone, and would the record tell? |
+| [Stilling an app](stilling.md) | How does a cut stop an app that never pauses, without interrupting its calls? |
 | [Holding syncs](hold-sync.md) | How does a database pay one round trip for a transaction, and not one for each statement? |
 | [Starts that do not commit](uncut-starts.md) | How does what an app saved as it stopped outlive a start that consumes it and is cut short? |
 | [Calls to the outside](outbound-calls.md) | How is a call kept from resting on state that a failover undoes, and what of an app that needs the network to start? |

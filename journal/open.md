@@ -16,6 +16,14 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left), as an attempt showed.
 - **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
 
+### An app's files
+
+- **In a layer, a hard link goes stale, and a file is missing while a rename replaces it:** `TestAHardLinkInALayerOutlivesItsFirstName`, `TestAFileInALayerIsFoundWhileARenameReplacesIt`.
+  An overlay keeps one upper name for each file, FUSE looks that name up again, and the overlay turns any difference into `ESTALE`. The mount cannot tell that from a new lookup, so to answer with the old file would bring deleted names back.
+  To refuse `link` would break the apps that link and never meet the bug. To try: have the mount serve the union of image and layer itself.
+- **A copied-up file becomes another one when its name is reclaimed,** so a watch on it hears no more: `TestAChangedFileOfTheImageStaysTheSameFileWhenMemoryIsShort`. The mount stores its origin [empty](overlay-upper.md). The same cure would end this.
+- **Ceaseless stores through `mmap` still need the freezer,** which interrupts calls: `TestCeaselessStoresInterruptNoCall`. [Two other ways failed](stilling.md#what-still-needs-the-freezer).
+
 ### Former members
 
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so. Voters that have restarted [wait for it too](bugs/voters-wait-for-the-catalog.md).

@@ -171,6 +171,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	logged, fallbacks := capture.WriteLogTotals()
 	node.report("logged_writes_total", float64(logged), "Write calls that cuts took from the kernel's log.")
 	node.report("write_log_fallbacks_total", float64(fallbacks), "Times that a logged file had to be flushed instead.")
+	stills, freezes := capture.PauseTotals()
+	node.report("cut_stills_total", float64(stills), "Cuts for which an app's changes to its files had to wait.")
+	node.report("cut_freezes_total", float64(freezes), "Cuts that had to freeze an app, which can interrupt its calls.")
 	confirmer := m.node.confirmer
 	claims := map[string]uint64{"confirmed": confirmer.Confirmed.Load(), "rejected": confirmer.Rejected.Load()}
 	for outcome, count := range claims {

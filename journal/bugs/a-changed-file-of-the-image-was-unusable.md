@@ -9,6 +9,6 @@ FUSE looks that name up again, the lookup fails, and the overlay reports `ESTALE
 
 **Fix.** The mount refuses `O_TMPFILE` in a layer, so the overlay copies up under a name in its work directory.
 
-**Cost.** The overlay has one switch for its own use and the app's, so apps lose `O_TMPFILE` in the layer. They had it only from Linux 6.10 on, and [a linked one did not work](../open.md).
+**Cost.** The overlay has one switch for its own use and the app's, so apps lose `O_TMPFILE` in the layer. They had it only from Linux 6.10 on, and one that was given a name did not work.
 
 **Test.** `TestALayerHasNoTemporaryFiles` checks the refusal, and that copies are made under a name. Only an older kernel shows the `ESTALE` itself.

@@ -130,6 +130,8 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return p.metadata(c, o)
 	case "overlay": // enters an overlay of the image in Path
 		return enterOverlay(c.Path)
+	case "reclaimNames":
+		return reclaimNames()
 	case "linkSlot":
 		from := fmt.Sprint("/proc/self/fd/", p.fds[c.Slot])
 		return unix.Linkat(unix.AT_FDCWD, from, unix.AT_FDCWD, c.To, unix.AT_SYMLINK_FOLLOW)

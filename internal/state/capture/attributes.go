@@ -67,6 +67,9 @@ func (e *expiry) noteStored() {
 
 // attrTime shortens how long the kernel may keep an answer about a file, if that has changed of late.
 func (fs *fileSystem) attrTime(inode volume.Inode, longest time.Duration) time.Duration {
+	if fs.isStill() {
+		return 0
+	}
 	fs.nodes.withNode(inode, func(n *node) {
 		if n.expiry.brief {
 			longest = 0
@@ -101,7 +104,7 @@ func (m *Mount) letAnswersLast(inode volume.Inode) {
 	})
 }
 
-// changing is [guarded.after] for a change to the attributes of the request's file, and perhaps of others.
+// changing makes a change to the attributes of the request's file, and perhaps of others.
 func (g guarded) changing(in *fuse.InHeader, change func() fuse.Status, others ...volume.Inode) fuse.Status {
 	if status := g.awaitPromotion(in); !status.Ok() {
 		return status
@@ -127,6 +130,7 @@ func (g guarded) changing(in *fuse.InHeader, change func() fuse.Status, others .
 		return fusedev.Again
 	}
 	status := g.sparingMounter(in, change)
+	g.expireWayTo(volume.Inode(in.NodeId))
 	if status.Ok() {
 		for _, inode := range files {
 			g.outdateAttrs(inode)

@@ -40,7 +40,8 @@
 // A pass costs about a microsecond for each open file that is clean, so a cut
 // is usually two passes and a few round trips for each file that is not.
 // An app that never pauses keeps every pass from being empty, so after a few
-// the cut freezes it. The proof does not rest on the freezer, only progress does.
+// the cut makes its changes wait (still.go), and freezes it only if that fails.
+// The proof rests on neither, only progress does.
 // Nor does it rest on [Mount.WriteBackEarly], which only sends pages on their way early.
 //
 // With [Options.WriteLog] the passes leave out the files whose writes the kernel logs. logged.go extends the proof

@@ -130,11 +130,15 @@ func (fs *fileSystem) awaitPromotion(in *fuse.InHeader) fuse.Status {
 	return fuse.OK
 }
 
-// guarded puts [fileSystem.awaitPromotion] before the changes that an overlay can ask for.
+// guarded puts [fileSystem.awaitPromotion] before the changes that an overlay can ask for, and stills the app.
 type guarded struct{ *fileSystem }
 
+// after is for an open for writing.
 func (g guarded) after(in *fuse.InHeader, change func() fuse.Status) fuse.Status {
 	if status := g.awaitPromotion(in); !status.Ok() {
+		return status
+	}
+	if status := g.awaitCut(in, func() bool { return true }); !status.Ok() {
 		return status
 	}
 	return g.sparingMounter(in, change)

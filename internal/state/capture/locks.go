@@ -137,6 +137,9 @@ func (fs *fileSystem) flock(in *fuse.LkIn) (retry <-chan struct{}) {
 		fs.flocks.Release(in.NodeId, in.Fh)
 		return nil
 	}
+	if in.Lk.Typ == syscall.F_WRLCK { // A cut begins another pass if one is taken.
+		fs.waitWhileStill()
+	}
 	fs.entryGate.RLock()
 	defer fs.entryGate.RUnlock()
 	return fs.flocks.Acquire(in.NodeId, in.Fh, int(in.Lk.Pid), in.Lk.Typ == syscall.F_WRLCK)

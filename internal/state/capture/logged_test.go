@@ -55,7 +55,8 @@ func TestCutsKeepTheirPromisesWithTheWriteLog(t *testing.T) {
 	for _, mode := range []string{"on", "compare"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
-			tests := "^(TestCutsAreAtomic|TestBackupMatchesPlainDirectory|TestActivity|TestCutCoversMappedThenClosedFiles)$"
+			tests := "^(TestCutsAreAtomic|TestBackupMatchesPlainDirectory|TestActivity|TestCutCoversMappedThenClosedFiles|" +
+				"TestBlockingCallsEndUnderConstantCutsAsOnAPlainDirectory)$"
 			if out, err := exec.Command("/proc/self/exe", "-write-log", mode, "-test.run", tests).CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}

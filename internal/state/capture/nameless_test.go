@@ -56,8 +56,8 @@ func TestALayerHasNoTemporaryFiles(t *testing.T) {
 	p.must(create(1, "edited"), call{Op: "write", Slot: 1, Text: "new"})
 	p.commit()
 	p.must(call{Op: "close", Slot: 1}, call{Op: "cat", Path: "edited"})
-	p.must(call{Op: "rename", Path: "moved", To: "edited"})
-	if copies := p.server.Requests()["create"]; copies < 2 {
-		t.Errorf("the overlay has copied two files up, and made %d under a name", copies)
+	if p.server.Requests()["link"] > 0 {
+		t.Error("the overlay gave its copy a name only afterwards")
 	}
+	p.must(call{Op: "rename", Path: "moved", To: "edited"})
 }

@@ -43,5 +43,5 @@ func (p *pacing) beginCut() (passes int, maxBytes uint64) {
 	if wasHeld := p.wasHeld.Swap(false); wasHeld && halvings > 0 {
 		return 0, 0
 	}
-	return passesBeforeFreeze, maxDirtyBytes / 2 >> halvings
+	return passesBeforeStilling, maxDirtyBytes / 2 >> halvings
 }
