@@ -67,6 +67,17 @@ We first meant the new release to take over at its call, as it does for a new st
 The price is an outage after such a failed deploy, as on one server, until somebody chooses. The old release's readers are shown none of those cuts.
 Tests: `TestATrialStartsWritesCommitOnlyWithWordOfThem`, `TestAFailoverDoesNotStartTheOldReleaseOnTheWritesOfATrial`, `TestAFailedReleaseThatHasCalledOutLeavesTheStateBehindItsCall`.
 
+## Groups that may be given up
+
+A commit is worth only as much as its group. A new or recovered group has one member, and a new instance is made afresh by the next request if its founding fails. [Both repeated calls](bugs/a-call-left-on-a-state-that-was-given-up.md).
+So each connection and query waits in `Member.awaitLasting` before it reaches the primary's gate. Both conditions stay true once they are, so later bytes need not ask again.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| An instance becomes ready once its app is healthy, and the app may need its call for that. | The waiting call stands in for health, so the founder makes the record ready. | To hold the call until the app is healthy. No app that needs the network could start. |
+| The first copies can take minutes, and a resolver gives up after seconds. | An app that can call is not launched until they are there. | To start it at once and let the call wait. A first deploy would then fail or not by the size of its image. |
+| A first deploy can be given up too. | It still is, since only its owner repeats it, and then asks for a new service. | To keep every first deploy that has made a DNS query. Its owner would have to delete it before another `--import`. |
+
 ## What it costs
 
 Three nodes on one busy machine, with a load average over 100 on 32 cores. The receiver was a Python server in a neighbouring network namespace. Times are medians of 41 calls of one byte each way, and the upload is 512 MiB on one connection.

@@ -66,7 +66,9 @@ func (s *Service) deployFromHere(ctx context.Context, _ id.Node, d deployment) (
 	if err := s.Catalog.Learn(d.Instance); err != nil {
 		return "", err
 	}
-	if code := d.Request.Code; code != nil && !code.Spec.Stopped && s.Host.IsAsleep(d.Instance.ID) {
+	code := d.Request.Code
+	failsCleanly := code != nil && !code.Spec.Stopped && !code.Spec.MayCall() // A call would commit part of its trial.
+	if failsCleanly && s.Host.IsAsleep(d.Instance.ID) {
 		d.Request.Unrehearsed = true // A trial that fails interrupts nothing.
 	}
 	client := operator.Client{Self: s.self, Peers: s.Peers, Catalog: s.Catalog}

@@ -3,6 +3,7 @@ package instances
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -41,8 +42,16 @@ func (s *Service) FoundFrom(
 		_, failure := s.Catalog.Withdraw(steady, record.ID)
 		return record, errors.Join(err, failure)
 	}
-	if record, err = s.Catalog.ActivateWith(steady, record.ID, group); err == nil {
-		s.tell(record.Members, record)
+	record, err = s.Catalog.ActivateWith(steady, record.ID, group)
+	if err != nil {
+		return record, err
 	}
-	return record, err
+	s.tell(record.Members, record)
+	if !first.Code.Spec.MayCall() {
+		return record, nil
+	}
+	if err := s.Host.AwaitHealthy(ctx, record.ID); err != nil {
+		return record, fmt.Errorf("the instance is kept, since its app may have called out, but: %w", err)
+	}
+	return record, nil
 }

@@ -26,7 +26,7 @@ const stallTimeout, stallGrace = time.Minute, 30 * time.Second
 
 // Create founds a service's group on this node. It returns when the app is healthy and the group has full
 // redundancy, and the caller then records that group. After an error the caller deletes the record,
-// which erases the rest.
+// which erases the rest. An instance's app need only have begun a call, which waits until the record is ready.
 func (h *Host) Create(
 	ctx context.Context, record catalog.Service, material founding.Material, progress func(operator.Progress),
 ) (founded catalog.Group, _ error) {
@@ -38,14 +38,28 @@ func (h *Host) Create(
 		return founded, err
 	}
 	defer m.Engage()()
+	if m.AwaitsSpread() {
+		if err := h.awaitRedundant(ctx, m, spreadOnly, progress); err != nil {
+			return founded, err
+		}
+	}
 	progress(operator.Progress{Phase: "starting the app", Node: h.Self})
 	if err := m.AwaitHealthy(ctx); err != nil {
 		return founded, err
 	}
-	if err := h.awaitRedundant(ctx, m, false, progress); err != nil {
+	if err := h.awaitRedundant(ctx, m, servingRedundantly, progress); err != nil {
 		return founded, err
 	}
 	return h.groupOf(m), h.Files(record.ID).MayServe()
+}
+
+// AwaitHealthy is [member.Member.AwaitHealthy] for a group that this node has just founded.
+func (h *Host) AwaitHealthy(ctx context.Context, service id.Service) error {
+	m := h.member(service)
+	if m == nil {
+		return fmt.Errorf("%s has left this node, and `driftwell status %[1]s` says how it is", service.Name)
+	}
+	return m.AwaitHealthy(ctx)
 }
 
 // groupOf describes the group that a member leads. It is empty for any other member.
@@ -102,13 +116,26 @@ func (h *Host) isReserved(name string) bool {
 	return h.founding[name]
 }
 
-// awaitRedundant with orSitesDown is content with a service that serves, while too few sites are up for more.
+// redundancyGoal says what [Host.awaitRedundant] is content with.
+type redundancyGoal int
+
+const (
+	servingRedundantly redundancyGoal = iota
+	// orSitesDown is also met by a service that serves, while too few sites are up for more.
+	orSitesDown
+	// spreadOnly is met once an app that has waited for its group may start.
+	spreadOnly
+)
+
 func (h *Host) awaitRedundant(
-	ctx context.Context, m *member.Member, orSitesDown bool, progress func(operator.Progress),
+	ctx context.Context, m *member.Member, goal redundancyGoal, progress func(operator.Progress),
 ) error {
 	var pause notify.Backoff
 	for stall := operator.NewStall(stallTimeout); ; {
 		m.AwaitVoters(ctx, operator.ProgressPoll)
+		if goal == spreadOnly && !m.AwaitsSpread() {
+			return nil
+		}
 		reports, err := m.Collect(ctx)
 		if err != nil {
 			return err
@@ -117,11 +144,11 @@ func (h *Host) awaitRedundant(
 		// No watch would show this node what another leader publishes of an instance.
 		deployRecordsIt := reports.Record.State == catalog.Creating && (reports.Best == h.Self || id.IsInstance(m.ID.Name))
 		recorded := deployRecordsIt || len(reports.Record.Members) >= m.Spec().Voters()
-		if service.Redundant && serving && recorded {
+		if service.Redundant && (goal == spreadOnly || serving && recorded) {
 			return nil
 		}
 		takesWrites := serving && reports.Reports[reports.Best].Problem == ""
-		if orSitesDown && takesWrites && h.sitesUp(m) < m.Spec().Voters() {
+		if goal == orSitesDown && takesWrites && h.sitesUp(m) < m.Spec().Voters() {
 			return nil
 		}
 		for _, other := range service.Members {
@@ -139,7 +166,7 @@ func (h *Host) awaitRedundant(
 		if stall.Over() {
 			if m.IsSuccessor() { // The advice to recover would be taken for the group that serves.
 				service.Problem, _, _ = strings.Cut(service.Problem, "; if ")
-			} else if !serving {
+			} else if !serving && goal != spreadOnly {
 				return m.AppError(errors.New(service.Problem))
 			}
 			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.Spec().Voters(), service.Problem)

@@ -136,7 +136,7 @@ func (h *Host) prepareSuccessor(
 		work.Go(func() error { return rehearse(working, m) })
 	}
 	work.Go(func() error {
-		err := h.awaitRedundant(working, m, true, progress)
+		err := h.awaitRedundant(working, m, orSitesDown, progress)
 		if err != nil && s.Force && working.Err() == nil {
 			return m.WithLead(func(l *member.Lead) error { return l.CheckSpread() })
 		}

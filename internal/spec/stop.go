@@ -20,6 +20,9 @@ const (
 	lastSignal = 64
 )
 
+// MayCall reports whether the app can reach the outside or another service.
+func (s Spec) MayCall() bool { return s.Outbound || len(s.Uses) > 0 }
+
 // Grace returns how long each container has to exit at a planned stop. With zero they are killed at once.
 // The default is applied here, and not by [Parse], so that it also protects the services that are deployed already.
 func (s Spec) Grace() time.Duration { return max(0, cmp.Or(s.StopGrace, DefaultStopGrace)) }

@@ -874,6 +874,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Planners took a busy node's queues for distance](planners-took-queues-for-distance.md)
 - [A write with no key, or a schedule, committed half of a start](a-write-or-a-job-committed-a-start.md)
 - [A name hid that a start had written](a-name-hid-that-a-start-had-written.md)
+- [A call left on a state that was then given up](a-call-left-on-a-state-that-was-given-up.md)
+- [A sleeping instance had no rehearsal, and kept half of a migration](a-sleeping-instance-had-no-rehearsal.md)
+- [A release that never became healthy changed the service that it uses](a-failed-release-changed-the-service-it-uses.md)
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
 - [Instances inherited a command's consent](instances-inherited-consent.md)

@@ -84,6 +84,8 @@ type platform struct {
 	cutShort atomic.Int32
 	// doubtedPorts counts the starts that would have searched the app's other ports.
 	doubtedPorts atomic.Int32
+	// calls counts those to the outside that have left.
+	calls atomic.Int32
 	// lostSaves counts its apps that found their save consumed already.
 	lostSaves atomic.Int32
 	// breaksApps keeps every app from starting.
@@ -150,7 +152,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 	started.consumes, started.lostSaves = launcher.Spec.Env[consumeEnv] != "", &p.lostSaves
 	started.hangs = launcher.Primary && p.hungStarts.Add(-1) >= 0 || launcher.Spec.Env[hangEnv] != ""
 	if launcher.Primary && launcher.Spec.Env[callEnv] != "" {
-		started.findGate = launcher.FindGate
+		started.findGate, started.calls = launcher.FindGate, &p.calls
 	}
 	started.dozes.Store(launcher.Dozes)
 	started.began = time.Now()
@@ -245,6 +247,7 @@ func (m *mount) ChangesSoFar() (uint64, error) {
 type process struct {
 	mount  *mount
 	graces *atomic.Int32
+	calls  *atomic.Int32
 	load   *appLoad
 	// usesGrace is set if its spec asks for a stop_grace. Otherwise it exits as soon as it is told to.
 	usesGrace bool
@@ -493,8 +496,8 @@ func (p *process) callOut() {
 		return
 	}
 	p.hasCalledOut.Store(true)
-	if gate, err := p.findGate(p.alive); err == nil {
-		_ = gate.AwaitOutbound(p.alive) // A fault kills the app.
+	if gate, err := p.findGate(p.alive); err == nil && gate.AwaitOutbound(p.alive) == nil { // A fault kills the app.
+		p.calls.Add(1)
 	}
 }
 

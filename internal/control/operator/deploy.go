@@ -116,7 +116,7 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 // mayBeStarting reports whether a release may have become current by calling out, and have yet to become healthy.
 func (h HistoryReply) mayBeStarting(r release.Release) bool {
 	isNewest := h.History[len(h.History)-1].Number == r.Number
-	makesCalls := r.Spec.Outbound || len(r.Spec.Uses) > 0
+	makesCalls := r.Spec.MayCall()
 	return makesCalls && isNewest && h.Phase != ""
 }
 

@@ -14,7 +14,9 @@ import (
 // AwaitsInheritance reports whether no app may start before [Leader.Inherit].
 func (l *Leader) AwaitsInheritance() bool { return l.cfg.Store.Releases().Current.AwaitsInheritance }
 
-func (l *Leader) isDormant() bool { return l.inherit.Load() == nil && l.AwaitsInheritance() }
+func (l *Leader) isDormant() bool {
+	return l.inherit.Load() == nil && l.AwaitsInheritance() || l.cfg.AwaitsSpread()
+}
 
 // Inherit starts the first primary, on a head that edit has changed, and returns nil once that is committed. Of all
 // leaders' edits exactly one commits, and whole. The caller must keep the member awake.

@@ -35,11 +35,11 @@ func (m *Member) findGate(ctx context.Context) (outbound.Gate, error) {
 	return p, nil
 }
 
-// awaitCaller returns the primary whose container is making a call. Only a primary's can, and ctx ends with that
-// container, before there can be another primary.
+// awaitCaller returns the primary whose container is making a call, once what it commits can no longer be lost.
+// Only a primary's can call, and ctx ends with that container, before there can be another primary.
 func (m *Member) awaitCaller(ctx context.Context) (p *primary.Primary, _ error) {
 	err := m.changed.Until(ctx, func() bool { p = m.view.Load().primary(); return p != nil })
-	if err != nil || ctx.Err() != nil {
+	if err != nil || !m.awaitLasting(ctx) || ctx.Err() != nil {
 		return nil, errors.New("the app is no longer the primary")
 	}
 	return p, nil

@@ -137,7 +137,7 @@ func (m *Member) AwaitHealthy(ctx context.Context) error {
 		if p := m.view.Load().primary(); p != nil {
 			if stats := p.Stats(); stats.AppError != nil {
 				return m.AppError(stats.AppError)
-			} else if stats.Healthy {
+			} else if stats.Healthy || m.isStartedEnough() {
 				return nil
 			}
 		} else if m.servesElsewhere(ctx) {

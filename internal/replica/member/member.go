@@ -110,6 +110,10 @@ type Member struct {
 	noRoomToStage atomic.Pointer[shortage]
 	// wasSuccessor spares all other members a look at the catalog for each request.
 	wasSuccessor atomic.Bool
+	// isBeingFounded is set until the record of a new service or instance has been seen to be ready.
+	isBeingFounded atomic.Bool
+	// heldCalls counts those in [Member.awaitLasting].
+	heldCalls atomic.Int32
 	// hasLoaded is set once a run has tried to open the copy.
 	hasLoaded atomic.Bool
 	// hasRun is set once a run has joined the group.
@@ -175,6 +179,7 @@ func New(node *Node, record catalog.Service) *Member {
 	m.view.Store(new(m.next))
 	m.publishedSpec.Store(new(record.Spec))
 	m.publishedRelease.Store(uint64(record.Release))
+	m.isBeingFounded.Store(record.State == catalog.Creating)
 	if record.State == catalog.Creating || record.Spec.Sleep == 0 {
 		m.life.Use(1)
 	}

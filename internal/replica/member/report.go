@@ -125,6 +125,9 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		return
 	}
 	r.Problem = status.AppStarting
+	if m.AwaitsSpread() {
+		r.Problem = "the app may call out as it starts, and so waits for its first copies"
+	}
 	if p == nil {
 		return
 	}
@@ -138,11 +141,13 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	}
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
 	r.Cuts, r.UnquietCuts, r.Queued, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Queued, stats.Healthy
+	r.Serving = r.Serving || m.isStartedEnough() && m.mayBeGivenUp()
+	isUp := stats.Healthy || m.isStartedEnough()
 	if noRoom != nil {
 		r.Problem = "writes are refused: " + noRoom.Error()
 	} else if stats.AppError != nil {
 		r.Problem = stats.AppError.Error()
-	} else if err := v.run.checkSpread(); err != nil && stats.Healthy && !m.Sandbox.Creating() {
+	} else if err := v.run.checkSpread(); err != nil && isUp && !m.Sandbox.Creating() {
 		r.Problem = err.Error()
 	} else if stats.Healthy {
 		r.Problem = ""

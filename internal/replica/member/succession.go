@@ -13,6 +13,9 @@ import (
 // record returns the mirror's record of the name, as this member's incarnation must see it.
 func (m *Member) record() catalog.Service {
 	record, _ := m.catalog().Service(m.ID.Name)
+	if m.isBeingFounded.Load() && record.ID == m.ID && record.State == catalog.Ready {
+		m.isBeingFounded.Store(false)
+	}
 	return record
 }
 

@@ -30,21 +30,31 @@ func (c heldCall) Close() error               { return c.output.Close() }
 type callGate struct{ p *Primary }
 
 func (g callGate) Hold() stream.Hold {
-	h := g.p.holdCall(g.p.cfg.CallsOnTrial)
-	if g.p.cfg.CallsOnTrial || g.p.proven.Load() {
-		return h
+	if g.p.cfg.CallsOnTrial || g.p.cfg.Proven == nil || g.p.hasPassedTrial() {
+		return g.p.holdCall(g.p.cfg.CallsOnTrial)
 	}
-	return provenHold{h}
+	return trialHold(g)
 }
 
-// provenHold also waits for a trial start to succeed, since a call to the outside may have that cut.
-type provenHold struct{ callHold }
+// hasPassedTrial is false for a release that a call to the outside has made current, until it has been healthy.
+func (p *Primary) hasPassedTrial() bool {
+	return p.proven.Load() && (p.app.recovered.Load() != nil || p.cfg.Spec.Stopped)
+}
 
-func (h provenHold) Wait(ctx context.Context) error {
-	if err := h.c.await(ctx, h.p.proven.Load); err != nil {
+// trialHold waits for a trial start to succeed, and then for a cut, which makes its release current.
+type trialHold callGate
+
+func (h trialHold) Wait(ctx context.Context) error {
+	p := h.p
+	ctx, cancel := notify.Either(ctx, p.ctx)
+	defer cancel()
+	if err := p.commits.await(ctx, p.proven.Load); err != nil {
 		return err
 	}
-	return h.callHold.Wait(ctx)
+	if err := p.app.changed.Until(ctx, p.hasPassedTrial); err != nil {
+		return err
+	}
+	return p.holdCall(false).Wait(ctx)
 }
 
 // holdCall asks for cuts at the two times when an app needs replies and none would come: as it stops, and if

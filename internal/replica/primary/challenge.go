@@ -14,8 +14,7 @@ import (
 // That is never known of an app that may make calls, since one may still be in its sockets.
 func (p *Primary) markChallenge(req *exchange.Request, response *exchange.Answer, changesBefore uint64) {
 	isChallenge := response.Status == http.StatusUnauthorized && response.Header["Www-Authenticate"] != nil
-	mayCall := p.cfg.Spec.Outbound || len(p.cfg.Spec.Uses) > 0
-	if !isChallenge || mayCall || req.Header["Authorization"] != nil || p.ledgerKey(req.Key, "").Own {
+	if !isChallenge || p.cfg.Spec.MayCall() || req.Header["Authorization"] != nil || p.ledgerKey(req.Key, "").Own {
 		return
 	}
 	changes, err := p.cfg.Mount.ChangesSoFar() // which brings those in the kernel's cache

@@ -131,6 +131,19 @@ func TestATrialStartOnANewLayoutTakesOverBeforeItsCallLeaves(t *testing.T) {
 	})
 }
 
+func TestAReleaseThatHasTakenOverCallsNoServiceUntilItIsHealthy(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startTime, r.takesOverAtCall = time.Minute, true
+		r.proven = func() error { return nil }
+		r.failOver()
+		testkit.Check(r.t, r.primary.AwaitOutbound(r.t.Context()))
+		testkit.Check(r.t, callGate{r.primary}.Hold().Wait(r.t.Context()))
+		if r.primary.app.current() == nil {
+			r.t.Error("the call has left before the release was healthy")
+		}
+	})
+}
+
 func TestATrialStartsWritesCommitOnlyWithWordOfThem(t *testing.T) {
 	for _, note := range []string{"", "half migrated"} {
 		withRig(t, func(r *rig) {
