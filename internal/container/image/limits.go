@@ -72,6 +72,9 @@ const (
 	strictEntryBytes = 4096
 	// strictNameBytes is for the last elements of all names. A directory is listed in memory.
 	strictNameBytes = 32 << 20
+	// strictLinkedBytes is for the files behind all hard links. Those take no disk, but each check of an image
+	// reads a file once for each of its names. BusyBox and Git have about half a gigabyte each.
+	strictLinkedBytes = 8 << 30
 	// strictLookupBytes is for all the paths and links that are read to resolve one
 	// name. A name of 400 bytes in 40 elements takes half of it.
 	strictLookupBytes = 16 << 10

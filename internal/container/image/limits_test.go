@@ -38,6 +38,21 @@ func TestATenantsCostlyImageIsRefusedAndAStoredOneIsNot(t *testing.T) {
 	}
 }
 
+func TestHardLinksCannotMultiplyTheReadingOfATenantsImage(t *testing.T) {
+	const fileBytes = 8 << 20
+	for names, want := range map[int]error{10: nil, strictLinkedBytes/fileBytes + 2: ErrInvalid} {
+		entries := []entry{file("0", strings.Repeat("x", fileBytes))}
+		for i := 1; i < names; i++ {
+			entries = append(entries, hardlink(fmt.Sprint(i), "0"))
+		}
+		digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, entries...)))
+		err := openStore(t, t.TempDir(), Limits{}).PutWithin(digest, bytes.NewReader(pack), within(1<<30))
+		if !errors.Is(err, want) {
+			t.Errorf("a file with %d names gave %v", names, err)
+		}
+	}
+}
+
 func TestRepeatedWhiteoutsCostNoMoreThanOne(t *testing.T) {
 	layer := tarOf(t, append(numbered(1000, "d/%d"), slices.Repeat([]entry{file("d/"+opaqueWhiteout, ""), file(".wh.d", "")}, 500)...)...)
 	digest, pack := packOf(t, imageOf(t, v1.Config{}, layer))

@@ -32,9 +32,10 @@ const (
 // root is touched. Devices are dropped, and so are all extended attributes but an app's own:
 // either could give orders to the overlay that is mounted on top.
 type unpacker struct {
-	root      string
-	left      Limits
-	nameBytes int
+	root        string
+	left        Limits
+	nameBytes   int
+	linkedBytes int64
 	// written has the current layer's paths and their parents, which its whiteouts
 	// spare. swept has the directories in which it has left nothing of earlier layers.
 	written, swept pathSet
@@ -217,7 +218,7 @@ func (u *unpacker) create(path string, header *tar.Header, content io.Reader) er
 		if err != nil {
 			return err
 		}
-		return os.Link(target, path)
+		return u.link(target, path)
 	case tar.TypeChar, tar.TypeBlock:
 		return nil
 	default:
@@ -227,6 +228,18 @@ func (u *unpacker) create(path string, header *tar.Header, content io.Reader) er
 		return err
 	}
 	return setAttributes(path, header)
+}
+
+func (u *unpacker) link(target, path string) error {
+	info, err := os.Lstat(target)
+	if err != nil {
+		return err
+	}
+	u.linkedBytes += info.Size()
+	if u.left.strict && u.linkedBytes > strictLinkedBytes {
+		return invalid("its hard links lead to over %d GiB in all; make them symbolic links", strictLinkedBytes>>30)
+	}
+	return os.Link(target, path)
 }
 
 // attributeBytes allows a block of the disk for a file's extended attributes, if it has any.
