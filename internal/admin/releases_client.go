@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 )
@@ -63,9 +65,26 @@ func (c *Client) roll(
 func (c *Client) rollWith(
 	ctx context.Context, name, route string, send func(address, path string) (Deployed, error),
 ) (Deployed, error) {
-	give := ticketed(ctx, c, servicePath(name), func(address string, ticket *operator.Ticket) (Deployed, error) {
+	return c.rollAmong(ctx, nil, name, route, send)
+}
+
+// rollAmong is [Client.rollWith] that asks only those nodes, if any are given.
+func (c *Client) rollAmong(
+	ctx context.Context, nodes []catalog.Node, name, route string, send func(address, path string) (Deployed, error),
+) (Deployed, error) {
+	giveAt := ticketed(ctx, c, servicePath(name), func(address string, ticket *operator.Ticket) (Deployed, error) {
 		return send(address, showing(servicePath(name)+route, ticket))
 	})
+	nodes = slices.Clone(nodes)
+	give := func(picked string) (Deployed, error) {
+		if len(nodes) == 0 {
+			return giveAt(picked)
+		}
+		i := max(0, slices.IndexFunc(nodes, func(n catalog.Node) bool { return c.addressOf(n) == picked }))
+		next := nodes[i]
+		nodes = append(slices.Delete(nodes, i, i+1), next) // After a failure, the others come first.
+		return giveAt(c.addressOf(next))
+	}
 	var serving error // A later node that is cut off knows less.
 	deployed, err := atEachNode(ctx, c, func(err error) bool {
 		if described, ok := errors.AsType[*Error](err); ok && described.Serving && serving == nil {

@@ -31,6 +31,10 @@ func (n *node) newRequestLog() *requestlog.Log {
 			record, _ := n.catalog.Service(owner.Service)
 			return record.State == catalog.Deleted
 		},
+		IsOutside: func(owner requestlog.Owner) bool {
+			record, _ := n.catalog.Service(owner.Service)
+			return !record.Spec.AllowsSite(n.Site)
+		},
 	})
 }
 
@@ -48,11 +52,11 @@ func (n *node) recordRequest(o gateway.Observation) {
 func describeRequest(o gateway.Observation) requestlog.Entry {
 	trace := o.Trace()
 	entry := requestlog.Entry{
-		Service: o.Service, Status: o.Status, Error: string(o.Code),
+		Service: id.ParentOf(o.Service), Status: o.Status, Error: string(o.Code),
 		ServedBy: trace.ServedBy, WhyFar: trace.WhyFar, Obstacle: trace.Obstacle,
 	}
-	if trace.Method != "" {
-		entry.Route = requestlog.Route(trace.Method, trace.Target)
+	if trace.Method != "" { // Outside the spec's `sites`, not even an instance's key is kept.
+		entry.Service, entry.Route = o.Service, requestlog.Route(trace.Method, trace.Target)
 	}
 	if trace.Attempts > 1 {
 		entry.Attempts = trace.Attempts

@@ -894,3 +894,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A reinstalled machine became a site of its own](a-reinstalled-machine-changed-its-site.md)
 - [One flipped bit in a member's record stopped an instance everywhere](a-flipped-bit-in-a-record-stopped-an-instance.md)
 - [A test drew an address that a lossy cluster had taken](a-test-drew-an-address-of-a-lossy-cluster.md)
+- [Hard links kept a node reading for as long as a tenant liked](hard-links-kept-a-node-reading.md)
+- [A gateway outside `sites` kept parts of clients' paths](the-record-kept-paths-outside-sites.md)
+- [A second deploy stored a service's seed outside its `sites`](a-second-deploy-stored-a-seed-outside-sites.md)

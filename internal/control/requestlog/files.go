@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -212,17 +213,17 @@ func (f *files) removeOldest(at shelf) {
 	_ = os.Remove(f.path(at, oldest.first)) // One that stays is found again by the next run.
 }
 
-// removeUnwanted removes the files that are too old, and those of services that are gone.
-func (f *files) removeUnwanted(isGone func(Owner) bool) {
+func (f *files) allShelves() []shelf {
 	f.load()
 	f.mu.Lock()
-	all := make([]shelf, 0, len(f.shelves))
-	for at := range f.shelves {
-		all = append(all, at)
-	}
-	f.mu.Unlock()
+	defer f.mu.Unlock()
+	return slices.Collect(maps.Keys(f.shelves))
+}
+
+// removeUnwanted removes the files that are too old, and those of services that are gone.
+func (f *files) removeUnwanted(isGone func(Owner) bool) {
 	tooOld := PositionAt(time.Now().Add(-keepFor))
-	for _, at := range all {
+	for _, at := range f.allShelves() {
 		for _, one := range f.of(at) {
 			if one.last > tooOld && !isGone(at.owner) {
 				break

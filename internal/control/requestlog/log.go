@@ -42,7 +42,9 @@ type Config struct {
 	RoomBytes func() int64
 	// IsGone reports whether a service is known to have been deleted. Its record is then erased.
 	IsGone func(Owner) bool
-	Logger *slog.Logger
+	// IsOutside reports whether a service's `sites` are known to exclude this node. Its paths and keys are then erased.
+	IsOutside func(Owner) bool
+	Logger    *slog.Logger
 }
 
 // Log is one gateway's record. It is safe for concurrent use.
@@ -50,6 +52,8 @@ type Log struct {
 	cfg     Config
 	files   *files
 	reading *semaphore.Weighted
+	// erased has the services whose files [Log.Run] has cleared since they came to exclude this node.
+	erased map[Owner]bool
 
 	mu       sync.Mutex
 	last     Position
@@ -85,7 +89,9 @@ func (u *usual) isSlow(wait time.Duration) bool {
 // New returns a log, and does not touch the disk.
 func New(cfg Config) *Log {
 	files := newFiles(cfg.Dir, cfg.MaxBytes)
-	return &Log{cfg: cfg, files: files, reading: semaphore.NewWeighted(1), services: map[Owner]*service{}}
+	return &Log{
+		erased: map[Owner]bool{},
+		cfg:    cfg, files: files, reading: semaphore.NewWeighted(1), services: map[Owner]*service{}}
 }
 
 // Outcome is all that must be known of every request.
@@ -183,6 +189,7 @@ func (l *Log) Run(ctx context.Context) {
 			l.endPeriods()
 		}
 		l.files.removeUnwanted(l.cfg.IsGone)
+		l.eraseOutside()
 		err := l.save()
 		if err != nil && !isFailing {
 			l.cfg.Logger.Warn("the record of requests cannot be saved", "error", err)
@@ -209,7 +216,9 @@ func (l *Log) save() (failure error) {
 	for at, lines := range unsaved {
 		done, err := len(lines), error(nil)
 		if !l.cfg.IsGone(at.owner) {
-			done, err = l.files.add(at, lines)
+			unwanted := l.unwantedOutside(at.owner, lines)
+			done, err = l.files.add(at, lines[unwanted:])
+			done += unwanted
 		}
 		failure = cmp.Or(failure, err)
 		l.dropUnsaved(at, done)

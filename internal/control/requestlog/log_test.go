@@ -22,7 +22,7 @@ var shop, noise = Owner{"alice", "shop", 7}, Owner{"mallory", "noise", 0}
 func newLog(dir string, maxBytes int64) *Log {
 	return New(Config{
 		Dir: dir, MaxBytes: maxBytes, IsGone: func(Owner) bool { return false }, Logger: slog.New(slog.DiscardHandler),
-		RoomBytes: func() int64 { return maxBytes },
+		RoomBytes: func() int64 { return maxBytes }, IsOutside: func(Owner) bool { return false },
 	})
 }
 
@@ -168,6 +168,27 @@ func TestTheFilesOfADeletedServiceAndOfLastWeekAreRemoved(t *testing.T) {
 			t.Errorf("%d idle services are still in memory", len(l.services))
 		}
 	})
+}
+
+func TestPathsAndKeysAreErasedOnceTheSitesExcludeTheNode(t *testing.T) {
+	l := newLog(t.TempDir(), 1<<20)
+	failed := Outcome{Failed: true}
+	l.noteNamed(shop, failed, "GET /saved")
+	l.noteNamed(noise, failed, "GET /another")
+	testkit.Check(t, l.save())
+	l.Note(shop, failed, func() Entry { return Entry{Service: "shop/unsaved"} })
+	l.noteNamed(shop, failed, "")
+	for range 2 { // The second is after a restart.
+		l.cfg.IsOutside = func(owner Owner) bool { return owner == shop }
+		l.eraseOutside()
+		testkit.Check(t, l.save())
+		l = newLog(l.cfg.Dir, 1<<20)
+		own, _ := l.all(t, shop, Search{})
+		others, _ := l.all(t, noise, Search{})
+		if len(own) != 1 || own[0].Service != "shop" || own[0].Route != "" || len(others) != 1 {
+			t.Errorf("the files have %+v and %+v", own, others)
+		}
+	}
 }
 
 // Requests, saves, failures to save, restarts and torn files come in any order, beside a follower.
