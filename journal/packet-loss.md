@@ -57,7 +57,7 @@ Calls that average over 16 KiB stay on one connection. They may be what fills th
 
 ## What it may cost
 
-- BBR never drains a queue to measure the link. On a link that messages and calls fill, it will keep the router's buffer full, as CUBIC does, and lose more packets. Not measured.
+- BBR never drains a queue to measure the link. On a link that messages and calls fill, it will keep the router's buffer full, as CUBIC does, and lose more packets. That [got nodes taken for dead](full-links.md).
 - BBR paces, so a burst on a quiet connection takes part of a round trip to leave. The machines above default to BBR, which may leave pacing on under CUBIC too, so the table may hide that.
 - Copies now ask for plain BBR, where they had the machine's own choice. They still [yield to losses](repair.md#heeding-loss), so a copy over a lossy link falls to its least rate, 25 MB/s.
 - On a kernel without BBR, connections use CUBIC as before. The kernel loads `tcp_bbr` by itself when root asks for it.

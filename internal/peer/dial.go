@@ -35,7 +35,7 @@ type dialer struct {
 	network Network
 	tls     *tls.Config
 	traffic traffic
-	packets socket.Packets
+	path    socket.Path
 	gate    *version.Gate
 	// heard is the newest version in the greeting of the last connection that was made.
 	heard atomic.Int64
@@ -153,7 +153,7 @@ func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bo
 	r.accepted.Store(true)
 	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	counted := countedConn{raw, &d.traffic}
-	controlCongestion(raw, protocol, &d.packets)
+	controlCongestion(raw, protocol, &d.path)
 	var theirs versions
 	greeted := &greetedConn{countedConn: counted, first: func() (err error) {
 		if theirs, err = versionsAt(d.gate).hear(counted); err != nil {

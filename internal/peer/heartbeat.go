@@ -51,6 +51,8 @@ type heartbeats struct {
 	// this process is paused or starved, its peers do not get the blame.
 	beatsLeft atomic.Int64
 	excused   atomic.Int64
+	crowding  crowding
+	sparedAt  time.Time
 	// answered is the latest ping to have had its pong, and ponged is raised by each pong.
 	answered atomic.Int64
 	ponged   chan struct{}
@@ -68,6 +70,7 @@ func (s *session) exchangeHeartbeats(h handshake, end context.CancelCauseFunc) {
 	// apart at any distance.
 	p.beatsLeft.Store(beatsUntilDown + int64(2*h.took/interval))
 
+	p.watchCrowding(h.conn.NetConn().(*greetedConn))
 	p.prepareCalls()
 	s.remote.mesh.Monitor(s.remote.node) // to learn its distance
 
@@ -103,6 +106,7 @@ func (p *heartbeats) beatQuickly(interval time.Duration) error {
 			return context.Cause(p.session.ctx)
 		case <-ticker.C:
 		}
+		p.heedCrowding()
 		switch left := p.spendBeat(interval); {
 		case left < 0 && p.linger(left):
 			continue // Pings enough are on their way.
@@ -153,6 +157,7 @@ func starved(longestWait time.Duration) bool {
 
 // ping cannot block: far fewer go unanswered than the socket holds.
 func (p *heartbeats) ping() (sent time.Duration, err error) {
+	p.spareRecoveries()
 	sent = time.Since(p.start)
 	ping := uint64(sent)
 	if at := time.Duration(p.pongedAt.Load()); at > 0 && sent-at < p.interval()*3/2 {
@@ -242,7 +247,7 @@ func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
 	pong := binary.BigEndian.AppendUint64(make([]byte, pingBytes), m.boot)
 	err := conn.SetDeadline(time.Time{}) // the handshake's
 	m.endLingering(from)
-	for pongs, toldBoot := &m.server.sender(from).pongs, false; err == nil; {
+	for sender, toldBoot := m.server.sender(from), false; err == nil; {
 		if _, err = io.ReadFull(conn, pong[:pingBytes]); err != nil {
 			return
 		}
@@ -250,6 +255,7 @@ func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
 		if ping == twinPing && m.askingTwin.Load() > 0 {
 			return
 		}
+		sender.pingedAt.Store(int64(m.clock()))
 		if ping&hearingBit != 0 {
 			m.vouchFor(from)
 		}
@@ -257,7 +263,7 @@ func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
 		case ping&questionBit != 0:
 			binary.BigEndian.PutUint64(pong, m.answerQuestion(from, ping))
 		case toldBoot:
-			binary.BigEndian.PutUint64(pong[pingBytes:], pongs.Add(1))
+			binary.BigEndian.PutUint64(pong[pingBytes:], sender.pongs.Add(1))
 		default:
 			toldBoot = true
 		}

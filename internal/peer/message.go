@@ -91,8 +91,10 @@ type sender struct {
 	receiving atomic.Bool
 	// pongs is the number of the last pong that this process gave the node.
 	pongs atomic.Uint64
-	// replies counts the packets sent to the node, on the connections that it has made.
-	replies socket.Packets
+	// pingedAt is when its last ping came, on the mesh's clock.
+	pingedAt atomic.Int64
+	// path has the connections that it has made.
+	path socket.Path
 
 	mu      sync.Mutex
 	current origin

@@ -187,7 +187,7 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	}
 	in.noteProtocol(raw, info.State.NegotiatedProtocol)
 	in.track(raw, nodeOf(auth))
-	controlCongestion(raw, info.State.NegotiatedProtocol, &in.sender(nodeOf(auth)).replies)
+	controlCongestion(raw, info.State.NegotiatedProtocol, &in.sender(nodeOf(auth)).path)
 	if answer := in.bare[info.State.NegotiatedProtocol]; answer != nil {
 		answer(nodeOf(auth), conn)
 		in.forget(raw)

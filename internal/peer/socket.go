@@ -74,11 +74,11 @@ func tuneSocket(_, _ string, conn syscall.RawConn) error {
 
 // controlCongestion suits a connection to what its protocol carries. The packets of bulk are not counted,
 // since it loses some whenever it fills a link.
-func controlCongestion(conn net.Conn, protocol string, packets *socket.Packets) {
+func controlCongestion(conn net.Conn, protocol string, path *socket.Path) {
 	if tcp, ok := conn.(*socket.Conn); ok && protocol == grpcProtocol {
-		tcp.PreferThroughput()
+		tcp.PreferThroughput(path)
 	} else if ok {
-		tcp.PreferSteadyDelay(packets)
+		tcp.PreferSteadyDelay(path)
 	}
 }
 
@@ -89,8 +89,14 @@ func (m *Mesh) TakePacketCounts(node id.Node) (sent, lost int64) {
 	if r == nil {
 		return 0, 0
 	}
-	dialled, accepted := &r.dialer.packets, &m.server.sender(node).replies
+	dialled, accepted := &r.dialer.path, &m.server.sender(node).path
 	return dialled.Sent.Swap(0) + accepted.Sent.Swap(0), dialled.Lost.Swap(0) + accepted.Lost.Swap(0)
+}
+
+// Fills reports whether this node has lately had more to send to node than the link would take.
+func (m *Mesh) Fills(node id.Node) bool {
+	r := m.remote(node)
+	return r != nil && (r.dialer.path.IsFull() || m.server.sender(node).path.IsFull())
 }
 
 // traffic counts the bytes of many connections.
@@ -107,6 +113,12 @@ type countedConn struct {
 func (c countedConn) HasRoom() bool {
 	tcp, ok := c.Conn.(*socket.Conn)
 	return ok && tcp.HasRoom()
+}
+
+// IsHeldUp is [socket.Conn.IsHeldUp]. Other connections cannot tell.
+func (c countedConn) IsHeldUp() bool {
+	tcp, ok := c.Conn.(*socket.Conn)
+	return ok && tcp.IsHeldUp()
 }
 
 func (c countedConn) Read(p []byte) (int, error) {

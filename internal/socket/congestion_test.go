@@ -16,7 +16,7 @@ func TestWritesRestartBBRAndCountPackets(t *testing.T) {
 	a, b, err := pair()
 	testkit.Check(t, err)
 	defer func() { _, _ = a.Close(), b.Close() }()
-	var packets Packets
+	var packets Path
 	a.PreferSteadyDelay(&packets)
 	const exchanges = 20
 	for range exchanges {
@@ -46,5 +46,29 @@ func TestWritesRestartBBRAndCountPackets(t *testing.T) {
 	}
 	if sent := packets.Sent.Load(); sent < exchanges {
 		t.Errorf("%d packets were counted", sent)
+	}
+}
+
+func TestAConnectionThatHasOverrunItsLinkIsNotRestarted(t *testing.T) {
+	a, b, err := pair()
+	testkit.Check(t, err)
+	defer func() { _, _ = a.Close(), b.Close() }()
+	var path Path
+	a.PreferSteadyDelay(&path)
+	state := a.tending.Load()
+	restarts := func() bool {
+		state.tendedAt, state.restartedAt = time.Time{}, time.Time{}
+		testkit.Must(a.Write(nil))
+		return !state.restartedAt.IsZero()
+	}
+	state.waited.Store(int64(backlogWait))
+	state.lost -= 10 // as if the kernel's count had risen
+	during := restarts()
+	if afterwards := restarts(); during || afterwards || path.backlogAt.Load() == nil {
+		t.Error("a backlog that lost packets was not heeded")
+	}
+	state.overranAt = time.Now().Add(-narrowFor)
+	if !restarts() {
+		t.Error("the restarts do not resume")
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,6 +50,8 @@ type transfer struct {
 	buf   []byte
 	done  int
 	errno syscall.Errno
+	// waitsSince is set while a write waits for room.
+	waitsSince time.Time
 	// step reports false if it must be called again once the socket is ready.
 	step func(fd uintptr) bool
 }
@@ -77,6 +80,7 @@ func (c *Conn) send(fd uintptr) bool {
 		n, t.errno = c.broken.write(fd, t.buf[t.done:min(len(t.buf), t.done+maxCallBytes)])
 		t.done += n
 	}
+	c.noteWait(t.errno == unix.EAGAIN)
 	return t.errno != unix.EAGAIN
 }
 

@@ -5,6 +5,7 @@ package socket
 import (
 	"net"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,13 +33,18 @@ func (c *Conn) Undelivered() (bytes int) {
 	return bytes
 }
 
-// Packets stays at zero.
-type Packets struct{ Sent, Lost atomic.Int64 }
+// Path learns nothing.
+type Path struct{ Sent, Lost atomic.Int64 }
 
-func (*Conn) PreferThroughput()          {}
-func (*Conn) PreferSteadyDelay(*Packets) {}
-func (*Conn) HasRoom() bool              { return false }
-func (*Conn) OutOfOrder() uint64         { return 0 }
-func (*Conn) AwaitRoom()                 {}
-func (*Conn) HasReadEnd() bool           { return false }
-func (*Conn) HasFailed() bool            { return false }
+func (*Path) SpareRecoveries(time.Duration)           {}
+func (*Path) IsFull() bool                            { return false }
+func (*Path) TakeProgress() (arrived, delivered bool) { return false, false }
+
+func (*Conn) PreferThroughput(*Path)  {}
+func (*Conn) PreferSteadyDelay(*Path) {}
+func (*Conn) IsHeldUp() bool          { return false }
+func (*Conn) HasRoom() bool           { return false }
+func (*Conn) OutOfOrder() uint64      { return 0 }
+func (*Conn) AwaitRoom()              {}
+func (*Conn) HasReadEnd() bool        { return false }
+func (*Conn) HasFailed() bool         { return false }

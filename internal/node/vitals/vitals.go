@@ -105,12 +105,7 @@ func (w *Watch) countProbe(stalled bool) {
 }
 
 func (w *Watch) observe() (troubled bool) {
-	second := limp.Second{Losses: map[id.Site]limp.Count{}}
-	for _, n := range w.cfg.Nodes() {
-		if sent, lost := w.cfg.Peers.TakePacketCounts(n.Name); n.Site != w.cfg.Site && sent > 0 {
-			second.Losses[n.Site] = second.Losses[n.Site].Plus(limp.Count{Bad: lost, All: sent})
-		}
-	}
+	second := limp.Second{Losses: takeLosses(w.cfg.Peers, w.cfg.Site, w.cfg.Nodes())}
 	// A host may wake a sleeping thread promptly and starve a busy one, which only the kernel's count shows.
 	// Only the probe shows a host that keeps no such count, or a frozen control group.
 	before := w.processors
@@ -121,6 +116,28 @@ func (w *Watch) observe() (troubled bool) {
 	w.busy = (w.busy + second.Asked) / 2
 	second.Stalls, w.stalls = w.stalls.AtLeast(second.Stolen), limp.Count{}
 	return w.judge.Observe(time.Since(w.began), second)
+}
+
+// links is the part of a [peer.Mesh] that knows of losses.
+type links interface {
+	TakePacketCounts(id.Node) (sent, lost int64)
+	Fills(id.Node) bool
+}
+
+// takeLosses returns the packets that have gone to each other site. It returns none while this node fills a link,
+// which the paths to several sites may share: its own backlog loses those, and would at any other node.
+func takeLosses(mesh links, own id.Site, nodes []catalog.Node) map[id.Site]limp.Count {
+	losses, fills := map[id.Site]limp.Count{}, false
+	for _, n := range nodes {
+		if sent, lost := mesh.TakePacketCounts(n.Name); n.Site != own && sent > 0 {
+			losses[n.Site] = losses[n.Site].Plus(limp.Count{Bad: lost, All: sent})
+		}
+		fills = fills || n.Site != own && mesh.Fills(n.Name)
+	}
+	if fills {
+		return nil
+	}
+	return losses
 }
 
 // askPeers asks the nearest nodes, since those would take this one's members.
