@@ -39,7 +39,8 @@ import (
 const (
 	tickInterval = time.Second
 	// minScrubGap keeps scrubbing cheap however many members there are.
-	minScrubGap = 2 * time.Second
+	minScrubGap   = 2 * time.Second
+	mountRetryGap = 3 * time.Second
 )
 
 // Host runs all the members on one node. It is safe for concurrent use.
@@ -126,6 +127,7 @@ func (h *Host) Run(ctx context.Context) error {
 	background.Go(func() { h.Health.Run(ctx) })
 	background.Go(func() { h.Balancer.Run(ctx) })
 	background.Go(func() { h.keepScrubbing(ctx) })
+	background.Go(func() { h.keepRetryingMounts(ctx) })
 	background.Go(func() { h.keepTendingUnread(ctx) })
 	background.Go(func() { h.followNodes(ctx) })
 	background.Go(func() { h.WallClock.Run(ctx) })
@@ -200,6 +202,18 @@ func (h *Host) keepScrubbing(ctx context.Context) {
 		for _, m := range h.allMembers() {
 			if !notify.Sleep(ctx, max(minScrubGap, m.Scrub(ctx))) {
 				return
+			}
+		}
+	}
+}
+
+// keepRetryingMounts clears the marks that a passing shortage has left. A round ends at its first failure, since the
+// next member would probably fail too. The members come in another order each time.
+func (h *Host) keepRetryingMounts(ctx context.Context) {
+	for notify.Sleep(ctx, mountRetryGap) {
+		for _, m := range h.allMembers() {
+			if ctx.Err() != nil || !m.RetryMount() {
+				break
 			}
 		}
 	}
@@ -328,11 +342,13 @@ func (h *Host) drainedOf(service id.Service) bool {
 }
 
 // join returns the node's member of a service that exists, and starts one if need be.
-// A node that is stopping or at one of its limits starts none, and the primary then turns to another.
+// A node that is stopping starts none. One that is at a limit takes no new member, and the primary then turns to
+// another. But it starts those whose files it has, since there may be nobody to ask for them again.
 // inTurn is [member.Member.RejoinInTurn].
 func (h *Host) join(service id.Service, inTurn bool) *member.Member {
 	record, ok := h.Catalog.Service(service.Name)
-	if record = record.Of(service); ok && record.ID == service && h.declines(service) {
+	record = record.Of(service)
+	if ok && record.ID == service && h.declines(service) && !disk.HasDir(h.Disk, h.Files(service).Dir) {
 		return nil
 	}
 	// The deploy of such a copy has its own member, or has ended. If it is ready all the same, the disk is an old one.

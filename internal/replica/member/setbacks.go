@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
-	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
@@ -99,23 +97,23 @@ func (m *Member) noteLack(of *atomic.Pointer[lack], err error) {
 	}
 }
 
-// retryMount finds out whether a member that could not lead for want of a mount now could.
-func (m *Member) retryMount() {
-	if m.noMount.Load() == nil {
-		return
+// RetryMount finds out whether a member that could not lead for want of a mount now could. It reports false if not.
+func (m *Member) RetryMount() bool {
+	v := m.view.Load()
+	triesByItself := v.lead != nil && v.awake
+	if m.noMount.Load() == nil || v.run == nil || triesByItself {
+		return true
 	}
-	err := m.WithStore(func(s *store.Store) error {
-		view := s.Volume.View()
-		defer view.Close()
-		mount, err := m.Sandbox.Mount("probe", view, capture.Options{})
-		if err != nil {
-			return err
-		}
-		return mount.Close()
-	})
-	if errors.Is(err, lifecycle.ErrNoCopy) { // A witness needs none.
+	defer m.release(lifecycle.Inspection)
+	s := m.hold(lifecycle.Inspection).store
+	if s == nil { // A witness needs none.
 		m.noMount.Store(nil)
+		return true
 	}
+	view := s.Volume.View()
+	defer view.Close()
+	mount, err := m.Sandbox.Mount("probe", view, capture.Options{})
+	return err == nil && mount.Close() == nil
 }
 
 // whyUnfit is [status.Report.Unfit].

@@ -91,7 +91,6 @@ func (m *Member) Scrub(ctx context.Context) (rest time.Duration) {
 	if err := scrubLog(ctx, r.space.Log); err != nil {
 		r.fail(fmt.Errorf("scrub: %w", err))
 	}
-	m.retryMount()
 	if m.awake() {
 		return time.Since(began) // its store scrubs itself
 	}
