@@ -33,9 +33,13 @@ A link on which this has happened is not steady, so its peer is not suspected ea
 
 ## A slow recovery
 
-With all of that, 2 of 30 runs of the test still had a death, near the burst's end. **Wrong guess:** that the heartbeats' TCP had backed off, and stayed silent once nothing else was left to cross. More time for that did not cure it, and was taken out again.
-It was the kernel that ended the connection for messages. `TCP_USER_TIMEOUT` counts from the first packet that is sent again, however much gets through afterwards, and 4 MiB of losses take more than its 10 s at 4 Mbit/s.
-A node now looks at its connections once a second, and moves that timeout so that it counts from the last progress.
+With all of that, 2 of 30 runs of the test still had a death, near the burst's end. We guessed that the heartbeats' TCP had backed off, and stayed silent once nothing else was left to cross. So a peer also gets as long again as its pongs have been crowded out.
+That was the rarer cause. Mostly it was the kernel that ended the connection for messages. `TCP_USER_TIMEOUT` counts from the first packet that is sent again, however much gets through afterwards, and 4 MiB of losses take more than its 10 s at 4 Mbit/s.
+A node now looks at its connections twice a second, and moves that timeout so that it counts from the last progress.
+
+That left 5 deaths in 150 runs. BBR ignores losses, and believes its old estimate for ten round trips, so the link dropped most packets for long enough to end the heartbeats' connection, or an idle one.
+So the same look caps the pace of a connection that loses a third of its packets, at a little under the rate at which they arrive. A little over it left 2 deaths in 90 runs: the queue stayed full, and dropped far more of the other connections' packets than of the backlog's. The cap then rises until it no longer matters.
+The kernel's own figure for that rate would not do, since it can stay at an old, high value once a burst has all been written.
 
 ## Limping
 

@@ -7,6 +7,9 @@ package peer
 
 import "time"
 
+// tendEvery is long enough for a narrow link to show its rate.
+const tendEvery = 500 * time.Millisecond
+
 // crowding is what the heartbeats know of the other connections to their peer.
 type crowding struct {
 	// progress is [socket.Path.TakeProgress] for all of them.
@@ -31,12 +34,12 @@ func (p *heartbeats) watchCrowding(conn heldUpConn) {
 	}
 }
 
-// spareRecoveries keeps the kernel from ending a connection that is slowly making up for a burst's losses.
-func (p *heartbeats) spareRecoveries() {
-	if r := p.session.remote; time.Since(p.sparedAt) >= stalledAfter/10 {
-		p.sparedAt = time.Now()
-		r.dialer.path.SpareRecoveries(stalledAfter)
-		r.mesh.server.sender(r.node).path.SpareRecoveries(stalledAfter)
+// tendRecoveries looks after the connections that have overrun the link.
+func (p *heartbeats) tendRecoveries() {
+	if r := p.session.remote; time.Since(p.tendedAt) >= tendEvery {
+		p.tendedAt = time.Now()
+		r.dialer.path.TendRecoveries(stalledAfter)
+		r.mesh.server.sender(r.node).path.TendRecoveries(stalledAfter)
 	}
 }
 
@@ -60,7 +63,9 @@ func (p *heartbeats) heedCrowding() {
 	silence := time.Since(p.start) - pongedAt
 	isOverdue := pongedAt > 0 && silence > p.interval() && silence < stalledAfter && r.lingering.Load() == nil
 	if p.crowding.isCrowdedOut(isOverdue) {
-		p.beatsLeft.Store(max(p.beatsLeft.Load(), beatsUntilDown))
+		// TCP doubles its wait at each loss, so it may stay silent for as long again once the link is free.
+		backoff := min(silence, stalledAfter-silence)
+		p.beatsLeft.Store(max(p.beatsLeft.Load(), beatsUntilDown+int64(backoff/p.interval())))
 		r.pongsUntilSteady.Store(pongsAfterSilence)
 		r.doubted.Store(false)
 		r.setSuspected(false)

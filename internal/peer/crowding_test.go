@@ -71,7 +71,7 @@ func startOverPackets(t *testing.T) (a, b *Mesh, network *relay.Network) {
 	routed := testkit.Must(network.Route(listeners))
 	a.SetPeers(map[id.Node]string{"b": routed["b"].String()})
 	b.SetPeers(map[id.Node]string{"a": routed["a"].String()})
-	testkit.Await(t, "the nodes to meet", func() bool { return a.Alive("b") && b.Alive("a") })
+	testkit.Await(t, "the nodes meet", func() bool { return a.Alive("b") && b.Alive("a") })
 	return a, b, network
 }
 
@@ -79,14 +79,21 @@ func TestMessagesThatOverrunALinkTakeNeitherEndDown(t *testing.T) {
 	t.Parallel()
 	a, b, network := startOverPackets(t)
 	var awaited atomic.Int64
-	b.OnMessage(func(id.Node, string, []byte) { awaited.Add(-1) })
+	var isOpen atomic.Bool
+	b.OnMessage(func(_ id.Node, topic string, _ []byte) {
+		if isOpen.Store(true); topic == "log" {
+			awaited.Add(-1)
+		}
+	})
+	// Until their connection is made, messages that wait for long are dropped.
+	testkit.Await(t, "a message arrives", func() bool { a.Send("b", "probe", nil); return isOpen.Load() })
 	filled := false
 	flood := func(mib int64) {
 		const perMiB = 16
 		for range awaited.Add(mib * perMiB) {
 			a.Send("b", "log", make([]byte, 1<<20/perMiB))
 		}
-		testkit.Await(t, "the messages to arrive", func() bool {
+		testkit.Await(t, "the messages arrive", func() bool {
 			if ofA, ofB := a.Stats()[0], b.Stats()[0]; ofA.Downs+ofB.Downs > 0 {
 				t.Fatalf("with %d messages to come, a has %+v, and b has %+v", awaited.Load(), ofA, ofB)
 			}
@@ -104,5 +111,5 @@ func TestMessagesThatOverrunALinkTakeNeitherEndDown(t *testing.T) {
 
 	a.Send("b", "log", make([]byte, MaxMessageBytes))
 	network.Cut([]string{"b"}, []string{"a"})
-	testkit.Await(t, "both to notice a cut in one direction", func() bool { return !a.Alive("b") && !b.Alive("a") })
+	testkit.Await(t, "both notice a cut in one direction", func() bool { return !a.Alive("b") && !b.Alive("a") })
 }

@@ -52,7 +52,7 @@ type heartbeats struct {
 	beatsLeft atomic.Int64
 	excused   atomic.Int64
 	crowding  crowding
-	sparedAt  time.Time
+	tendedAt  time.Time
 	// answered is the latest ping to have had its pong, and ponged is raised by each pong.
 	answered atomic.Int64
 	ponged   chan struct{}
@@ -157,7 +157,7 @@ func starved(longestWait time.Duration) bool {
 
 // ping cannot block: far fewer go unanswered than the socket holds.
 func (p *heartbeats) ping() (sent time.Duration, err error) {
-	p.spareRecoveries()
+	p.tendRecoveries()
 	sent = time.Since(p.start)
 	ping := uint64(sent)
 	if at := time.Duration(p.pongedAt.Load()); at > 0 && sent-at < p.interval()*3/2 {

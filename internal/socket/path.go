@@ -39,18 +39,11 @@ type watched struct {
 	recovery              recovery
 }
 
-// recovery is what [Path.SpareRecoveries] last saw of a connection.
-type recovery struct {
-	calmAt    time.Time
-	delivered uint32
-	extra     time.Duration
-}
-
 func (p *Path) add(c *Conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.conns = slices.DeleteFunc(p.conns, func(w *watched) bool { return w.conn.IsClosed() })
-	p.conns = append(p.conns, &watched{conn: c, recovery: recovery{calmAt: time.Now()}})
+	p.conns = append(p.conns, &watched{conn: c, recovery: recovery{calmAt: time.Now(), lookedAt: time.Now()}})
 }
 
 // IsFull reports whether a connection has lately had more to send than the path would take.
@@ -72,29 +65,6 @@ func (p *Path) TakeProgress() (arrived, delivered bool) {
 		}
 	}
 	return arrived, delivered
-}
-
-// SpareRecoveries has the connections' TCP_USER_TIMEOUT, which is usual, count from their last progress. The kernel
-// counts from the first packet that it sent again, and a narrow link can take longer than that to carry all that one
-// burst has lost. It must be called several times within usual.
-func (p *Path) SpareRecoveries(usual time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, w := range p.conns {
-		r, info := &w.recovery, w.conn.info()
-		extra := r.extra
-		if info.Ca_state == undisturbed && info.Retrans == 0 {
-			r.calmAt, extra = time.Now(), 0
-		} else if info.Delivered != r.delivered {
-			extra = time.Since(r.calmAt)
-		}
-		if extra != r.extra {
-			_ = w.conn.raw.Control(func(fd uintptr) { // Either fails only if the connection is closed.
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int((usual + extra).Milliseconds()))
-			})
-		}
-		r.delivered, r.extra = info.Delivered, extra
-	}
 }
 
 // IsHeldUp reports whether something that was written has been lost on its way, or is overdue at the other machine.

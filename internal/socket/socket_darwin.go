@@ -36,7 +36,7 @@ func (c *Conn) Undelivered() (bytes int) {
 // Path learns nothing.
 type Path struct{ Sent, Lost atomic.Int64 }
 
-func (*Path) SpareRecoveries(time.Duration)           {}
+func (*Path) TendRecoveries(time.Duration)            {}
 func (*Path) IsFull() bool                            { return false }
 func (*Path) TakeProgress() (arrived, delivered bool) { return false, false }
 
