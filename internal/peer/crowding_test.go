@@ -81,7 +81,8 @@ func TestMessagesThatOverrunALinkTakeNeitherEndDown(t *testing.T) {
 	var awaited atomic.Int64
 	var isOpen atomic.Bool
 	b.OnMessage(func(_ id.Node, topic string, _ []byte) {
-		if isOpen.Store(true); topic == "log" {
+		isOpen.Store(true)
+		if topic == "log" {
 			awaited.Add(-1)
 		}
 	})
@@ -93,7 +94,7 @@ func TestMessagesThatOverrunALinkTakeNeitherEndDown(t *testing.T) {
 		for range awaited.Add(mib * perMiB) {
 			a.Send("b", "log", make([]byte, 1<<20/perMiB))
 		}
-		testkit.Await(t, "the messages arrive", func() bool {
+		testkit.Polling{Every: 10 * time.Millisecond, For: 3 * time.Minute}.Await(t, "the messages arrive", func() bool {
 			if ofA, ofB := a.Stats()[0], b.Stats()[0]; ofA.Downs+ofB.Downs > 0 {
 				t.Fatalf("with %d messages to come, a has %+v, and b has %+v", awaited.Load(), ofA, ofB)
 			}

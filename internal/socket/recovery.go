@@ -26,6 +26,7 @@ const (
 type recovery struct {
 	lookedAt, calmAt        time.Time
 	sent, delivered, resent uint32
+	sentBytesPerSecond      float64
 	// extra is added to its timeout. maxBytesPerSecond is zero unless its pace is capped.
 	extra                   time.Duration
 	maxBytesPerSecond, rise float64
@@ -64,14 +65,19 @@ func (r *recovery) look(now time.Time, info unix.TCPInfo) {
 	} else if delivered > 0 {
 		r.extra = now.Sub(r.calmAt)
 	}
-	sent := info.Data_segs_out - r.sent
-	excess, loses := float64(sent)/float64(max(delivered, 1)), resent >= leastResent && delivered > 0
+	bytesPerSecond := func(packets uint32) float64 {
+		return float64(packets) * float64(info.Snd_mss) / now.Sub(r.lookedAt).Seconds()
+	}
+	sent, arrived := bytesPerSecond(info.Data_segs_out-r.sent), bytesPerSecond(delivered)
+	loses := resent >= leastResent && delivered > 0
+	// Arrivals lag by a round trip, so they are held against the look before too.
+	fallsBehind := loses && min(sent, r.sentBytesPerSecond) >= keptUp*arrived
+	r.sentBytesPerSecond = sent
 	// Losses that go on just after the cap was lowered are not its doing, unless they are many.
 	switch hasRisen := r.rise > 0; {
-	case loses && (excess >= overrun || excess >= keptUp && hasRisen):
-		arrived := float64(delivered) * float64(info.Snd_mss) / now.Sub(r.lookedAt).Seconds()
+	case loses && sent >= overrun*arrived, fallsBehind && hasRisen:
 		r.maxBytesPerSecond, r.rise = max(arrived*linkShare, leastBytesPerSecond), 0
-	case r.maxBytesPerSecond > 0 && (!loses || excess < keptUp):
+	case r.maxBytesPerSecond > 0 && !fallsBehind:
 		r.rise += growth
 		r.maxBytesPerSecond *= 1 + r.rise
 	}
