@@ -295,7 +295,6 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - By reading: a sidecar that needs the network may fail a rehearsal.
 - By reading: a restore of a backup, which numbers its files anew, drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).
 - By reading: more than f dead sites still seal a directory after a lossless restart.
-- By reading: proofs of clean stops that come from consistent snapshots may count as lossless.
 - Seen once: `restore-finished` vanished from `events` after a power cut.
 - Seen in the simulation: a stopping voter gives up its wait for a holder whose hello comes before its node counts as up. After a reboot it would then lack its proof.
 - Seen twice: restoring the catalog just after `recover` delayed redundancy by a minute.

@@ -899,3 +899,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Hard links kept a node reading for as long as a tenant liked](hard-links-kept-a-node-reading.md)
 - [A gateway outside `sites` kept parts of clients' paths](the-record-kept-paths-outside-sites.md)
 - [A second deploy stored a service's seed outside its `sites`](a-second-deploy-stored-a-seed-outside-sites.md)
+- [Snapshots of stopped machines passed for a restart that lost nothing](snapshots-of-stopped-machines-passed-for-lossless.md)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -98,6 +99,49 @@ func TestADirectoryOnOldDisksIsNotTakenForIntact(t *testing.T) {
 			k.expectRefused(a, "ada")
 			k.crashTogether(restored...)
 		}
+	})
+}
+
+// Each disk has the proof of a clean stop, and its holders and the catalog are on disks of the same moment.
+func TestADirectoryOnSnapshotsOfStoppedMachinesIsNotTakenForIntact(t *testing.T) {
+	for _, gap := range []time.Duration{0, 3 * time.Second} {
+		t.Run(fmt.Sprint(gap, " between boots"), func(t *testing.T) { restoreStoppedMachines(t, gap) })
+	}
+}
+
+func restoreStoppedMachines(t *testing.T, gap time.Duration) {
+	onKeys(t, 6, func(_ *testing.T, k *keyed) {
+		restored, a, f := k.machines[:5], k.machines[0], k.machines[5]
+		k.mustWrite(a, "bob")
+		var stopping sync.WaitGroup
+		for _, m := range restored {
+			m.isShuttingDown.Store(true)
+			stopping.Go(func() { m.stop(); <-m.stopped })
+		}
+		stopping.Wait()
+		var old []*crashdisk.Disk
+		for _, m := range restored {
+			m.isShuttingDown.Store(false)
+			k.powerOff(m)
+			old = append(old, m.disk.Clone())
+		}
+		oldRecord, _ := k.registry.Service(serviceName)
+		for _, m := range restored {
+			k.boot(m)
+		}
+		k.mustWrite(f, "ada")
+		for _, m := range k.machines {
+			k.powerOff(m)
+		}
+		k.registry.update(func(r *catalog.Service) bool { *r = oldRecord; return true })
+		for i, m := range restored {
+			m.disk = old[i]
+			k.boot(m)
+			time.Sleep(gap)
+		}
+		k.awaitRedundant()
+		time.Sleep(time.Minute)
+		k.expectRefused(a, "ada")
 	})
 }
 

@@ -1,8 +1,9 @@
 package group
 
 // A recovery or an operator's word takes the members' disks on trust, so the restart after it may have undone commits.
-// A memo or a proof shows that a disk is as its last run left it, so a restart that rests only on those has undone
-// none. The configuration records which it was, for those who must guard against lost commits in other ways.
+// A memo shows that a disk is as its last run left it, and so does a proof whose holder has run on. A restart that
+// rests only on those has undone none.
+// The configuration records which it was, for those who must guard against lost commits in other ways.
 
 import (
 	"github.com/driftwell/driftwell/internal/wire"

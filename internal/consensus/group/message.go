@@ -359,6 +359,8 @@ type report struct {
 	leads         bool
 	vouches       bool // for the hello's claim
 	recognises    bool // the hello's runs include the last that it has heard of that node
+	// isDoubtful says that its own disk may be old, and that no restart has recorded that yet.
+	isDoubtful bool
 	// forgot repeats the hello's voters that are off, once it has given up its proofs and runs of them.
 	forgot []id.Node
 	// compared is the comparison by which it has recovered, if the hello's run was part of that.
@@ -376,6 +378,7 @@ func (b *report) code(c wire.Codec) {
 	c.TaggedFlag(1, &b.recognises)
 	codeTaggedNodes(c, 2, &b.forgot)
 	c.TaggedRecord(3, b.compared != comparison{}, b.compared.code)
+	c.TaggedFlag(4, &b.isDoubtful)
 	c.EndTagged()
 }
 
