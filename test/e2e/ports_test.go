@@ -275,6 +275,28 @@ func TestATenantsServicesCallEachOtherInPrivate(t *testing.T) {
 	}
 }
 
+// The callee is on the same node, and so within reach of a primary that can commit nothing.
+func TestAPrimaryThatIsCutOffOpensNoConnectionToAnotherService(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(2*time.Millisecond, "london", "paris", "tokyo"))
+	c.Deploy(jotterSpec("billing").With(rig.Spec{"f": 0, "sites": []string{"tokyo"}}))
+	shop := jotterSpec("shop").With(rig.Spec{"uses": []string{"billing.lines"}, "placement": "manual"})
+	c.Deploy(shop, "--primary", "tokyo")
+	address := c.At("tokyo-1").Proxy("shop", "lines")
+	awaitJot(c, address, "call billing.internal:7000 count", "0")
+	client := dialJotter(c, address)
+	_, _ = client.say("count") // If the primary has left meanwhile, nothing below can fail.
+	opened := func() float64 { return c.Metrics("tokyo-1").Sum("driftwell_port_connections_total") }
+	before := opened()
+	c.Must(c.Isolate(t.Context(), "tokyo-1", false))
+	if reply, err := client.say("call billing.internal:7000 add"); err == nil {
+		t.Fatalf("it has replied %q", reply)
+	}
+	if opened() != before {
+		t.Error("the other service has had a connection, for a request that can run again elsewhere")
+	}
+}
+
 func TestAnAppCanStillCallAsItsNodeStops(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(2*time.Millisecond, "london", "paris", "tokyo"))

@@ -21,8 +21,15 @@ func (m *Member) carrier(uses []spec.Use) outbound.Carrier {
 		}
 		p.NoteCall(host)
 		find := targets.Used(m.node.Catalog, m.Sandbox.Tenant, uses, strings.TrimSuffix(host, spec.InternalSuffix), port)
-		// The app's first bytes wait for their cut while the other service is being found.
-		return m.node.Carry(ctx, p.HoldCall(app), m.ID.Name+spec.InternalSuffix, find)
+		held := p.HoldCall(app) // first, so that its first bytes can wait for the same cut
+		// A server may act on a connection before it has read a byte. A gateway connects only once it has a request.
+		if target, _ := find(); !target.ThroughGateway {
+			if err := p.AwaitCall(ctx); err != nil {
+				_ = held.Close() // which resets it
+				return err
+			}
+		}
+		return m.node.Carry(ctx, held, m.ID.Name+spec.InternalSuffix, find)
 	}
 }
 

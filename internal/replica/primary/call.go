@@ -15,6 +15,9 @@ func (p *Primary) HoldCall(app stream.Conn) stream.Conn {
 	return heldCall{app, p.streams.HoldAt(callGate{p}, app)}
 }
 
+// AwaitCall returns once a connection that the app has just made to another service may be opened there.
+func (p *Primary) AwaitCall(ctx context.Context) error { return callGate{p}.Hold().Wait(ctx) }
+
 func isInner(client string) bool { return client == exchange.InnerAddress.String() }
 
 type heldCall struct {
