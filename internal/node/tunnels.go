@@ -126,6 +126,7 @@ func (n *node) serveTLSPort(ctx context.Context, conn *tls.Conn, host string) {
 func (n *node) divertTLS(ctx context.Context, server *http.Server, limited net.Listener) net.Listener {
 	diverter := port.Divert(limited, server.TLSConfig.Clone(), port.Diversion{
 		HandshakeTimeout: server.ReadHeaderTimeout, Wants: n.directory().hasTLSPort,
+		MayWant:  n.directory().mayHaveTLSPort,
 		Serve:    func(conn *tls.Conn, host string) { n.serveTLSPort(ctx, conn, host) },
 		PassesOn: n.passesOn,
 		PassOn:   func(conn stream.Conn, host string, client netip.AddrPort) { n.passOn(ctx, conn, host, client) },
@@ -147,6 +148,11 @@ func (d directory) tlsPortAt(host string) tunnel.Finder {
 func (d directory) hasTLSPort(host string) bool {
 	_, err := d.tlsPortAt(host)()
 	return err == nil
+}
+
+func (d directory) mayHaveTLSPort(host string) bool {
+	_, err := d.tlsPortAt(host)()
+	return host != "" && !targets.IsDenial(err)
 }
 
 // hasPublicPort reports whether clients would look a host up in order to connect to a port.

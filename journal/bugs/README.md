@@ -900,3 +900,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A gateway outside `sites` kept parts of clients' paths](the-record-kept-paths-outside-sites.md)
 - [A second deploy stored a service's seed outside its `sites`](a-second-deploy-stored-a-seed-outside-sites.md)
 - [Snapshots of stopped machines passed for a restart that lost nothing](snapshots-of-stopped-machines-passed-for-lossless.md)
+- [A connection to another service left before its caller's state had committed](a-connection-to-another-service-left-before-its-commit.md)
+- [A TLS port answered with an HTTP error while the catalog was sealed](a-tls-port-answered-with-an-http-error.md)

@@ -3,6 +3,7 @@
 package targets
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,23 +85,33 @@ func AtNumber(claims Claims, number int) tunnel.Finder {
 	}
 }
 
-// AtHost finds the port that has `expose: tls` under the name that a client has asked for.
+// AtHost finds the port that has `expose: tls` under the name that a client has asked for. That is a service's own
+// host, or one label longer.
 func AtHost(claims Claims, host string) tunnel.Finder {
 	host = spec.CanonicalHost(host)
+	_, parent, _ := strings.Cut(host, ".")
 	return func() (tunnel.Target, error) {
 		record, err := claims.LookupShared(host)
-		if _, parent, _ := strings.Cut(host, "."); errors.Is(err, catalog.ErrUnknownService) {
+		// The longer name is no claim, so a mirror that can deny no name never finds it.
+		cannotDeny := errors.Is(err, catalog.ErrSealed) || errors.Is(err, catalog.ErrNotLoaded)
+		doubt := err
+		if cannotDeny || errors.Is(err, catalog.ErrUnknownService) {
 			record, err = claims.LookupShared(parent)
 		}
-		if err != nil {
-			return tunnel.Target{}, err
-		}
 		port, found := record.Spec.PortAt(host, claims.Domain())
-		if !found {
-			return tunnel.Target{}, errNoPublicPort
+		switch {
+		case err == nil && found:
+			return publicTargetOf(record, port), nil
+		case cannotDeny:
+			return tunnel.Target{}, doubt
 		}
-		return publicTargetOf(record, port), nil
+		return tunnel.Target{}, cmp.Or(err, errNoPublicPort)
 	}
+}
+
+// IsDenial reports whether an error of [AtHost] shows that the name has no such port. After any other it may have one.
+func IsDenial(err error) bool {
+	return errors.Is(err, errNoPublicPort) || errors.Is(err, catalog.ErrUnknownService)
 }
 
 // Owned returns a tenant's ready service. It says of another tenant's what it says of none.
