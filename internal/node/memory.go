@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// ownMemoryPercent of a node's memory is what its process may have before garbage must go. Names may take half.
+	ownMemoryPercent = 70
 	// A node is quiet if it allocates less than quietBytes in quietInterval.
 	quietInterval = 10 * time.Second
 	quietBytes    = 8 << 20
@@ -25,6 +27,20 @@ const (
 // heapShare gives tenants' copies half of what their containers have, since garbage can double it.
 func heapShare(containers fair.Share) fair.Share {
 	return fair.Share{Each: containers.Each / 2, All: containers.All / 2}
+}
+
+// limitGarbage has the collector work harder as the process nears the node's memory, unless the operator has set a
+// limit. The node's memory may change while it runs.
+func limitGarbage(ctx context.Context, memoryBytes func() int64) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	for lastBytes, again := int64(0), true; again; again = notify.Sleep(ctx, time.Second) {
+		if bytes := memoryBytes(); bytes > 0 && bytes != lastBytes { // To set it stops the world.
+			debug.SetMemoryLimit(bytes / 100 * ownMemoryPercent)
+			lastBytes = bytes
+		}
+	}
 }
 
 // giveBackMemory collects garbage whenever the node is quiet. Go would otherwise keep

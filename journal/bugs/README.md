@@ -879,6 +879,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A release that never became healthy changed the service that it uses](a-failed-release-changed-the-service-it-uses.md)
 - [A full link was taken for a death](a-full-link-was-taken-for-a-death.md)
 - [A passing shortage left its mark](a-passing-shortage-left-its-mark.md)
+- [One node's stop ended another](one-nodes-stop-ended-another.md)
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
 - [Instances inherited a command's consent](instances-inherited-consent.md)

@@ -12,6 +12,8 @@ const (
 	// suspendAfterTicks is how long a sleeping member's copy stays open after it was last
 	// needed. It covers the gaps between the steps of a repair or of an operator's command.
 	suspendAfterTicks = 4
+	// crowdedSuspendAfterTicks takes its place while others wait for the copy's memory.
+	crowdedSuspendAfterTicks = 2
 	// busynessMemoryTicks is roughly how long a use counts towards [Member.Busyness].
 	busynessMemoryTicks = 8
 	// wakingTicks is for how long a member counts as having just woken.
@@ -44,6 +46,8 @@ type activity struct {
 	// working is set while the member's app is in the middle of a job.
 	working bool
 	dozing  bool
+	// crowded is set while other sleepers wait for the memory of this one's copy.
+	crowded bool
 	// uses counts since the last tick, and earlierUses before it, fading.
 	uses, earlierUses int64
 	usedAt            time.Duration
@@ -113,6 +117,9 @@ func (m *Member) SleepIsDue(now, sleepAfter time.Duration) bool {
 // SetWorking says whether the member's app is in the middle of a job. That puts off sleep, but wakes nobody.
 func (m *Member) SetWorking(working bool) { m.working = working }
 
+// SetCrowded says whether other sleepers wait for the memory of this one's copy, which is then suspended sooner.
+func (m *Member) SetCrowded(crowded bool) { m.crowded = crowded }
+
 // Tick must be called about once a second. It puts the member to sleep once it has
 // gone unused for sleepAfter, unless that is zero. Time in which the app is
 // unavailable, as during an election, says nothing about its use and does not count.
@@ -134,6 +141,9 @@ func (m *Member) Tick(now, sleepAfter time.Duration, unavailable bool) {
 	}
 	if !m.awake && m.copy == open {
 		m.idleTicks++
+		if m.crowded && m.idleTicks >= crowdedSuspendAfterTicks {
+			m.idleTicks = max(m.idleTicks, suspendAfterTicks)
+		}
 	}
 }
 

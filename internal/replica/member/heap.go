@@ -66,7 +66,9 @@ func (n *Node) CountNames(members []*Member) {
 			held[m.names] = s.Stats().NameBytes
 		}
 	}
-	n.names.SetMemory(n.MemoryBytes())
+	memoryBytes := n.MemoryBytes()
+	n.sleepers.recount(memoryBytes, members)
+	n.names.SetMemory(memoryBytes)
 	n.names.Recount(held)
 }
 

@@ -83,6 +83,8 @@ type Member struct {
 	timerAt time.Duration
 	// hurry ends the wait for a turn at opening or closing a volume.
 	hurry context.CancelFunc
+	// endWaitForRoom ends the wait in the node's [sleeperRoom].
+	endWaitForRoom context.CancelFunc
 
 	view     atomic.Pointer[view]
 	busyness atomic.Int64
@@ -223,6 +225,9 @@ func (m *Member) stepLocked(event func()) {
 	}
 	if m.hurry != nil && m.life.Urgent() {
 		m.hurry()
+	}
+	if m.endWaitForRoom != nil && (m.life.Urgent() || m.life.Awake()) {
+		m.endWaitForRoom()
 	}
 	if at := m.life.Deadline(); at < m.timerAt {
 		if m.timer != nil {

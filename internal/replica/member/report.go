@@ -79,7 +79,7 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	for _, other := range r.Group.Members {
 		r.Lag[other.Node] = uint64(r.Group.Commit - min(other.Match, r.Group.Commit))
 		keepsLog := other.Up && other.CaughtUp && !other.Behind
-		isCopy, isUnfit := other.Kind == driver.Full && other.HasCopy, v.lead != nil && v.lead.Reconciler.Unfit(other.Node)
+		isCopy, isUnfit := other.Kind == driver.Full && other.HasCopy, (*v.run.unfit.Load())[other.Node] != ""
 		if keepsLog && other.Voter && !other.Uninformed && (isCopy || !isUnfit) {
 			site := reconcile.PresentSite(nodes, other)
 			voters[site]++

@@ -71,6 +71,10 @@ type run struct {
 	diskFullAt atomic.Int64
 	// owesCatalog is set if a leader was suspended with news that it could not publish.
 	owesCatalog atomic.Bool
+	// putOff is set if one was suspended to make room for others, though its group was not at rest.
+	putOff atomic.Pointer[putOff]
+	// unfit is [reconcile.Config.Unfit].
+	unfit atomic.Pointer[map[id.Node]string]
 
 	// Only the action that starts a leader uses these. imported is set until the first leader of a new group.
 	imported              bool
@@ -110,6 +114,7 @@ func (m *Member) newRun() (*run, error) {
 	r := &run{Member: m, logs: logs, joined: make(chan struct{})}
 	r.space = &diskspace.Budget{FreeBytes: diskspace.Sampled(m.FreeBytes), Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
 	r.freshness.Neighbours, r.freshness.TrustsClock = m.node.Leases, m.node.TrustsClock
+	r.unfit.Store(new(map[id.Node]string))
 	r.archiver = r.newArchiver()
 	r.retainedBytes, r.observer = r.logToKeep(freeBytes), notify.NewWorker(r.observe)
 	return r, nil
@@ -340,6 +345,7 @@ func (m *Member) Tick(freeBytes int64) {
 	m.step(func() {
 		m.life.SetWorking(working)
 		m.life.SetDozing(dozing)
+		m.life.SetCrowded(m.node.sleepers.isCrowded.Load())
 		m.life.Tick(now, sleepAfter, unavailable)
 	})
 	v := m.view.Load()
@@ -359,7 +365,7 @@ func (m *Member) Tick(freeBytes int64) {
 		v.lead.noteEarlyStart(v.awake)
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
 	}
-	if m.node.Catalog.Connected() && r.owesCatalog.Swap(false) {
+	if m.node.Catalog.Connected() && r.owesCatalog.Swap(false) || r.isDueAnotherTurn(v) {
 		m.alert()
 	}
 	m.tickJobs(v)

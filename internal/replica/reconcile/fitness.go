@@ -20,10 +20,10 @@ type outlook struct {
 	appTimes status.AppTimes
 }
 
-// Unfit reports whether a member has said that it should be replaced.
-func (r *Reconciler) Unfit(node id.Node) bool { return (*r.unfit.Load())[node] != "" }
-
 func (r *Reconciler) keepAskingMembers() {
+	if len(*r.cfg.Unfit.Load()) > 0 { // This one may not last until the next poll either.
+		r.AskMembers()
+	}
 	for {
 		select {
 		case <-time.After(fitnessPoll):
@@ -41,7 +41,7 @@ func (r *Reconciler) keepAskingMembers() {
 // AskMembers finds those that are up, and so pass for sound in the group, but know that they are not.
 // A Reconciler does so by itself, but that of a sleeping service does not last for long enough.
 func (r *Reconciler) AskMembers() {
-	before, unfit := *r.unfit.Load(), map[id.Node]string{}
+	before, unfit := *r.cfg.Unfit.Load(), map[id.Node]string{}
 	ctx, cancel := context.WithTimeout(r.ctx, status.Timeout)
 	replies := peer.CallAll[status.Report](ctx, r.cfg.Peers, r.cfg.Group.Status().Nodes(), status.Method, r.cfg.Service)
 	cancel()
@@ -76,7 +76,7 @@ func (r *Reconciler) AskMembers() {
 		r.settled.Store(false) // or a sleeping service would be suspended before the next step
 	}
 	if moved || relinked || filled || !maps.Equal(before, unfit) {
-		r.unfit.Store(&unfit)
+		r.cfg.Unfit.Store(&unfit)
 		r.cfg.Changed.Broadcast()
 	}
 }

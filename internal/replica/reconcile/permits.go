@@ -98,6 +98,12 @@ func (p *permits) need() (isDown bool, crowded []id.Node) {
 	return true, *cmp.Or(p.crowded.Load(), new([]id.Node))
 }
 
+func (p *permits) holdsAny() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.held) > 0
+}
+
 func (p *permits) small() bool { return p.cfg.Store.Stats().StateBytes < smallCopyBytes }
 
 // describe fills in the service and the source. It expects the copy to come from the nearest backup, as the member will choose.
