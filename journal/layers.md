@@ -69,5 +69,5 @@ All sixteen used the container that waited. The two slow runs were not traced. A
 
 ## What it misses
 
-- Beside a `state`, data under a litter's name, as in `/tmp`, stays behind at a new image with no refusal, unless it looks like a store's. The old layer keeps it.
+- Names no longer decide [what a deploy keeps](what-a-deploy-keeps.md).
 - What a live reader wrote at its start is compared after each answer. If that comes to over 1 MiB, snapshots stand in.

@@ -48,7 +48,7 @@ func (t *trial) concludeLayers(now *volume.View, atStart layerFiles) error {
 	}
 	mayBeData := func(files []layers.File) (names []string) {
 		for _, file := range files {
-			if !layout.LitterOf(t.cfg.Spec).MayStayBehind(file.Path) && !t.cfg.Spec.IsDisposable(file.Path) {
+			if !layout.LitterOf(t.cfg.Spec).SeemsNoData(file.Path) && !t.cfg.Spec.IsDisposable(file.Path) {
 				names = append(names, file.String())
 			}
 		}

@@ -30,7 +30,7 @@ const (
 )
 
 // harmless reports whether a file's path shows it to be one that any app may lose, such as a log.
-func harmless(path string) bool { return layers.Litter{BesideState: true}.MayStayBehind(path) }
+func harmless(path string) bool { return layers.Litter{BesideState: true}.SeemsNoData(path) }
 
 // tryWrites follows each write from its answer to the files, and on to a reader.
 func (t *trial) tryWrites(ctx context.Context) error {

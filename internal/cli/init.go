@@ -152,7 +152,7 @@ func (d starter) draft(cmd *cobra.Command, args []string, output string) (string
 		return "", usageError{err}
 	}
 	d.scratch = spec.UsualScratch(slices.Concat(d.state, declared.Volumes), slices.Concat(d.command, declared.Settings()))
-	// A cache that is scratch rules out live readers, so it is listed only where it could be of use.
+	// A cache that is scratch rules out live readers, so it is suggested only where it could be of use.
 	d.scratch = slices.DeleteFunc(d.scratch, func(dir string) bool {
 		return dir == spec.CacheDir && image.Lacks(cmd.Context(), args[0], spec.IsAppsCache)
 	})
@@ -222,9 +222,15 @@ func (d starter) text(declared image.Declared) string {
 		files = "state: " + yamlPaths(d.state) + " # every file is replicated, but only these outlive a new image\n"
 	}
 	if len(d.scratch) > 0 {
-		files += "scratch: " + yamlList(d.scratch) + " # not replicated, so a read that writes there waits for no commit\n"
+		files += scratchAdvice(d.scratch) + "\n"
 	}
 	return fmt.Sprintf(starterText, yamlText(d.name), yamlText(d.image), ports, files, command, requests)
+}
+
+// scratchAdvice is a comment, since only an app's owner knows that a directory holds no data.
+func scratchAdvice(dirs []string) string {
+	return "# scratch: " + yamlList(dirs) + " # only if they hold no data: they are then not replicated, " +
+		"and hold up no read or new image"
 }
 
 // yamlText writes any text on one line, and quotes it only if need be.

@@ -101,6 +101,9 @@ func composeText(d compose.Draft, name, dir, secretsFile string) string {
 		if scratch := d.Scratch[c.Name]; len(scratch) > 0 {
 			line("%sscratch: %s", indent, yamlList(scratch))
 		}
+		if usual := d.UsualScratch[c.Name]; len(usual) > 0 {
+			line("%s%s", indent, scratchAdvice(slices.Concat(d.Scratch[c.Name], usual)))
+		}
 		if len(c.Command) > 0 {
 			line("%scommand: %s", indent, yamlList(c.Command))
 		}

@@ -110,7 +110,7 @@ func TestInitFromComposeMakesNoScratchOfWhatMayHoldData(t *testing.T) {
 		besideShop(sh, job)
 		sh.writeImage("job.tar", []string{"/job"}, nil, nil)
 		text := sh.run("init --compose $DIR/compose.yaml --name shop -o - --image job=$DIR/job.tar", exitOK)
-		if got := testkit.Must(spec.Parse("", []byte(text))); fmt.Sprint(got.Sidecars[0].RootScratch) != want {
+		if got := withAdvice(text); fmt.Sprint(got.Sidecars[0].RootScratch) != want {
 			t.Errorf("%s gave:\n%s", job, text)
 		}
 	}

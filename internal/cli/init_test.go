@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -69,6 +70,31 @@ func TestInitAsksForWhatTheImageDoesNotSettle(t *testing.T) {
 	}
 }
 
+// withAdvice returns a draft as it is once its owner has taken the advice on `scratch`.
+func withAdvice(text string) spec.Spec {
+	text = regexp.MustCompile(`(?m)^(?: *scratch: .*\n)?( *)# scratch:`).ReplaceAllString(text, "${1}scratch:")
+	return testkit.Must(spec.Parse("", []byte(text)))
+}
+
+func TestInitWritesNoScratchThatItHasGuessed(t *testing.T) {
+	sh := newShell(t)
+	besideShop(sh, "tmpfs: [/tmp]")
+	sh.writeImage("job.tar", []string{"/job"}, nil, nil)
+	for command, want := range map[string]string{
+		"init $DIR/job.tar -o - --port 80":                                           "[]",
+		"init --compose $DIR/compose.yaml --name shop -o - --image job=$DIR/job.tar": "[/tmp]",
+	} {
+		text := sh.run(command, exitOK)
+		var listed []string
+		for _, c := range testkit.Must(spec.Parse("", []byte(text))).Containers() {
+			listed = append(listed, c.RootScratch...)
+		}
+		if fmt.Sprint(listed) != want || !strings.Contains(text, "# scratch: [") {
+			t.Errorf("%s gave:\n%s", command, text)
+		}
+	}
+}
+
 func TestInitNeedsNoStateAndKeepsLogsLocal(t *testing.T) {
 	sh := newShell(t)
 	for volumes, want := range map[string]string{
@@ -78,7 +104,7 @@ func TestInitNeedsNoStateAndKeepsLogsLocal(t *testing.T) {
 	} {
 		sh.writeImage("shop.tar", []string{"/shop"}, []string{"80/tcp"}, strings.Fields(volumes))
 		text := sh.run("init $DIR/shop.tar -o -", exitOK)
-		if got := testkit.Must(spec.Parse("", []byte(text))); fmt.Sprint(got.State, got.RootScratch) != want {
+		if got := withAdvice(text); fmt.Sprint(got.State, got.RootScratch) != want {
 			t.Errorf("the volumes %q gave:\n%s", volumes, text)
 		}
 	}
@@ -115,7 +141,7 @@ func TestInitListsNoScratchWhereAFileOfTheImagePutsData(t *testing.T) {
 		built := imageWithFile(t, test.file, test.text)
 		testkit.Check(t, tarball.WriteToFile(sh.path("kafka.tar"), name.MustParseReference("kafka"), built))
 		text := sh.run("init $DIR/kafka.tar -o - --port 80 -- /kafka /named", exitOK)
-		if testkit.Must(spec.Parse("", []byte(text))).Container("").IsScratch("/var/log/kafka") != test.isScratch {
+		if withAdvice(text).Container("").IsScratch("/var/log/kafka") != test.isScratch {
 			t.Errorf("%+v gave:\n%s", test, text)
 		}
 	}
@@ -128,7 +154,7 @@ func TestInitListsNoScratchWhereAFileOfARegistrysImagePutsData(t *testing.T) {
 	built := imageWithFile(t, "etc/kafka.conf", "log.dirs=/var/log/kafka\n")
 	testkit.Check(t, remote.Write(testkit.Must(name.ParseReference(ref)), built))
 	text := newShell(t).run("init "+ref+" -o - --port 80 -- /kafka /etc/kafka.conf", exitOK)
-	if testkit.Must(spec.Parse("", []byte(text))).Container("").IsScratch("/var/log/kafka") {
+	if withAdvice(text).Container("").IsScratch("/var/log/kafka") {
 		t.Errorf("the data would be scratch:\n%s", text)
 	}
 }

@@ -54,6 +54,8 @@ type Draft struct {
 	Outbound     bool
 	// Scratch has absolute paths, by the names of their containers.
 	Scratch map[string][]string
+	// UsualScratch is like Scratch, but only guessed.
+	UsualScratch map[string][]string
 	// Sleepless says that a container has work of its own, which sleep would stop.
 	Sleepless bool
 	// OtherPorts are published, and may speak HTTP. Only the tenant knows which requests should go there.
@@ -131,6 +133,7 @@ func Convert(ctx context.Context, file string, options Options) (Draft, error) {
 	}
 	c := &conversion{Draft: Draft{Project: project.Name, Notes: warnings}, options: options, project: project}
 	c.Scratch, c.marked = map[string][]string{}, loadMarked(ctx, files, options.Environ)
+	c.UsualScratch = map[string][]string{}
 	c.lines, c.resolved = findLines(project.ComposeFiles), map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(project.Jobs)) {
 		c.Notes = append(c.Notes, name+": This job is left out. Put it under `schedule`, or run it with `driftwell exec`.")

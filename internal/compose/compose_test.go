@@ -67,7 +67,8 @@ func summary(d compose.Draft) string {
 		}
 	}
 	for _, s := range append(d.Sidecars, d.App) {
-		text += fmt.Sprintf("\n%s makes %v, has scratch %v", s.Name, s.MadeDirs, d.Scratch[s.Name])
+		text += fmt.Sprintf("\n%s makes %v, has scratch %v, may have %v", s.Name, s.MadeDirs, d.Scratch[s.Name],
+			d.UsualScratch[s.Name])
 	}
 	return text + "\n" + strings.Join(d.Notes, "\n")
 }
@@ -189,11 +190,11 @@ func TestEveryMountHasItsDirectory(t *testing.T) {
 			services: web + "volumes: ['data:/data', 'uploads:/data/uploads']}", want: " makes [/data/uploads]",
 		},
 		"a tmpfs": {
-			services: web + "volumes: [/data], tmpfs: [/cache, /tmp, /data/run]}", want: "scratch [/cache /data/run /tmp ",
+			services: web + "volumes: [/data], tmpfs: [/cache, /tmp, /data/run]}", want: "scratch [/cache /data/run /tmp]",
 		},
 		"a sidecar's": {
 			services: shop + "db: {image: postgres, volumes: [/db], tmpfs: [/db/run]}",
-			want:     "db makes [], has scratch [/db/run ",
+			want:     "db makes [], has scratch [/db/run]",
 		},
 		"in a read-only share": {
 			services: shop + "db: {image: postgres, volumes: ['data:/web:ro', /web/own]}", want: "db makes [/web/own]",

@@ -3,7 +3,7 @@ package compose_test
 import "testing"
 
 func TestADirectoryThatMayHoldDataIsNotScratch(t *testing.T) {
-	const onlyCache = "has scratch [/var/cache]"
+	const onlyCache = "may have [/var/cache]"
 	web := func(keys string) string { return "web: {image: shop, ports: ['80:8080'], " + keys + "}" }
 	try(t, map[string]example{
 		"the working directory": {services: web("working_dir: /var/log/shop"), want: onlyCache},
@@ -13,8 +13,9 @@ func TestADirectoryThatMayHoldDataIsNotScratch(t *testing.T) {
 			files: map[string]string{"conf/kafka.conf": "log.dirs=/var/log/kafka\n"}},
 		"a config's": {services: web("configs: [a]"), want: onlyCache,
 			rest: "configs: {a: {content: 'dir /var/log/kafka'}}"},
-		"an image that is not yet built": {services: "web: {build: ., ports: ['80:8080']}", want: "has scratch []"},
-		"only a log": {services: web("volumes: ['./a.conf:/etc/a.conf']"), want: "has scratch [/var/log /var/cache]",
+		"an image that is not yet built": {services: "web: {build: ., ports: ['80:8080']}", want: "may have []"},
+		"only a log": {services: web("volumes: ['./a.conf:/etc/a.conf']"),
+			want:  "has scratch [], may have [/var/log /var/cache]",
 			files: map[string]string{"a.conf": "access_log /var/log/nginx/access.log;\n"}},
 	})
 }

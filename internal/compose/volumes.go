@@ -120,7 +120,8 @@ func (c *conversion) keepLocal(s *service, kept []string) {
 				"If the image has that directory, it starts with the image's files, owner and mode.", dir)
 		}
 	}
-	c.Scratch[s.converted.Name] = append(scratch, s.usualScratch(slices.Concat(kept, scratch))...)
+	c.Scratch[s.converted.Name] = scratch
+	c.UsualScratch[s.converted.Name] = s.usualScratch(slices.Concat(kept, scratch))
 }
 
 // listMountPoints has the spec make each directory that Docker makes for a mount, unless a mount of its own does.

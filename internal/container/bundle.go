@@ -147,7 +147,22 @@ func (b bundle) mounts(config Config, etcFiles map[string]string) []specs.Mount 
 	}
 	parentsFirst := func(x, y specs.Mount) int { return strings.Compare(x.Destination, y.Destination) }
 	slices.SortStableFunc(binds, parentsFirst)
-	return append(mounts, binds...)
+	return append(mounts, localFirst(binds, config.localDirs())...)
+}
+
+// localFirst puts the root's local directories beneath all other mounts, so that none covers a state directory which a
+// link leads into it. One that is named inside another mount keeps its turn.
+func localFirst(binds []specs.Mount, local []string) []specs.Mount {
+	var first, rest []specs.Mount
+	for _, mount := range binds {
+		holds := func(other specs.Mount) bool { return strings.HasPrefix(mount.Destination+"/", other.Destination+"/") }
+		if slices.Contains(local, mount.Destination) && !slices.ContainsFunc(rest, holds) {
+			first = append(first, mount)
+		} else {
+			rest = append(rest, mount)
+		}
+	}
+	return append(first, rest...)
 }
 
 // remove takes the bundle, with all that is mounted in it, out of the node's

@@ -98,3 +98,14 @@ func TestTheTerminalsThatAreCountedAreTheContainersOwn(t *testing.T) {
 		t.Errorf("a start with uncounted terminals gave %v", err)
 	}
 }
+
+func TestScratchDoesNotCoverAStateDirectoryThatALinkLeadsIntoIt(t *testing.T) {
+	config := withLinks(t, of("", "write", "/app/data/order", "read", "/app/data/order"),
+		map[string]string{"app/data": "/var/cache/shop"})
+	config.StateSource, config.State = t.TempDir(), []Directory{{Source: ".", Target: "/app/data"}}
+	config.RootScratch = []string{"/var/cache"}
+	wantOutput(t, config, "written true")
+	if _, err := os.Stat(config.StateSource + "/order"); err != nil {
+		t.Errorf("the write is not in the state: %v", err)
+	}
+}

@@ -21,7 +21,7 @@ func IsAppsCache(name string) bool {
 	return isBelow && !slices.Contains(systemCaches, strings.TrimPrefix(owner, ".wh."))
 }
 
-// UsualScratch returns the directories of logs and caches that a draft should list for a container, so that a read
+// UsualScratch returns the directories of logs and caches that a draft may suggest for a container, so that a read
 // which writes there waits for no commit. They are only those that the standard reserves for such files, since an
 // app's own logs/ or /tmp may hold its data.
 //

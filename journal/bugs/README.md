@@ -903,3 +903,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Snapshots of stopped machines passed for a restart that lost nothing](snapshots-of-stopped-machines-passed-for-lossless.md)
 - [A connection to another service left before its caller's state had committed](a-connection-to-another-service-left-before-its-commit.md)
 - [A TLS port answered with an HTTP error while the catalog was sealed](a-tls-port-answered-with-an-http-error.md)
+- [A new state directory differed from what the app had seen](a-new-state-directory-differed.md)
+- [Names decided which files a deploy gave up](names-gave-files-up.md)
+- [A rollback revived a cache](a-rollback-revived-a-cache.md)

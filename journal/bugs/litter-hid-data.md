@@ -18,7 +18,7 @@ One read's temporary file can spoil another's answer, which is then refused. `sc
 
 **What remains.**
 
-- With a `state`, a text log or a plain file in `/tmp` still stays behind at a new image with no refusal.
+- With a `state`, a text log or a plain file in `/tmp` stayed behind at a new image with no refusal, until [names stopped deciding that](names-gave-files-up.md).
 - A socket outside `/run` outlasts a crash, as in Docker. An app that binds it without removing it first did not start again.
 
 **Tests.** `TestAReadersOwnCopyOfALogDoesNotHideThePrimarys`, `TestAReaderDoesNotAnswerOnceItHasChangedAFileOfItsRoot`, `TestDataUnderALittersNameHoldsUpANewImage`,

@@ -99,6 +99,10 @@ func TestANewImageIsRefusedUntilTheFilesThatMatterAreInState(t *testing.T) {
 	}
 	expectFiles(s, "a deploy", map[string]string{"/data": "index", "/data/.driftwell-layers": ""})
 	second := build(spec, "2")
+	expectRefusal(c, deployArgs(c, second), "see: /app.log, /root/.cache/page, /tmp/litter. Add",
+		"`scratch: [/root/.cache, /tmp]` and `disposable: [app.log]`")
+	spec = spec.With(rig.Spec{"scratch": []string{"/root/.cache", "/tmp"}, "disposable": []string{"app.log"}})
+	second = build(spec, "2")
 	c.Deploy(second)
 	expectFiles(s, "a deploy beside litter", map[string]string{"/code": "2", "/tmp/litter": "none"})
 
@@ -106,7 +110,8 @@ func TestANewImageIsRefusedUntilTheFilesThatMatterAreInState(t *testing.T) {
 	s.Expect("200", "london-1", "DELETE /file/uploads/sample", "")
 	third := build(spec, "3")
 	for _, flags := range [][]string{nil, {"--skip-rehearsal"}} {
-		expectRefusal(c, append(deployArgs(c, third), flags...), "see: /uploads/2027/photo. Add", "--force")
+		expectRefusal(c, append(deployArgs(c, third), flags...), "see: /uploads/2027/photo, /uploads/sample (removed). Add",
+			"--force")
 	}
 	expectRefusal(c, []string{"rollback", s.Name}, "/uploads/2027/photo")
 	c.Deploy(third, "--force")
@@ -127,6 +132,27 @@ func TestANewImageIsRefusedUntilTheFilesThatMatterAreInState(t *testing.T) {
 	expectFiles(s, "adding them to `state`", map[string]string{
 		"/code": "3", "/uploads": "2027", "/uploads/2027/photo": "saved", "/data/index": "saved",
 	})
+}
+
+func TestARollbackBringsBackNoOldCacheBesideNewerData(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	build := func(code string) rig.Spec {
+		return c.Extended(drawerSpec(), map[string]string{"code": code}).With(rig.Spec{"state": "/data"})
+	}
+	s := c.Deploy(build("1"), "--primary", "london")
+	s.Expect("200", "london-1", "PUT /file/cache/price", "10")
+	c.Deploy(build("2").With(rig.Spec{"scratch": []string{"/cache"}}))
+	s.Expect("200", "london-1", "PUT /file/data/price", "25")
+	c.Run("rollback", s.Name)
+	expectFiles(s, "a rollback", map[string]string{"/code": "1", "/cache/price": "none", "/data/price": "25"})
+
+	s.Expect("200", "london-1", "PUT /file/cache/price", "25")
+	c.Deploy(build("2"), "--force")
+	s.Expect("200", "london-1", "PUT /file/data/price", "30")
+	expectRefusal(c, []string{"rollback", s.Name}, "would bring back", "/cache/price")
+	c.Run("rollback", s.Name, "--force")
+	expectFiles(s, "a forced rollback", map[string]string{"/code": "1", "/cache/price": "25"})
 }
 
 func TestAFreshRestartSetsTheLayerAsideUntilACommandErasesIt(t *testing.T) {

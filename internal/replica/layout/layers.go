@@ -4,22 +4,16 @@ package layout
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
-	"strings"
-	"syscall"
 
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
-
-const overlayXattrs = "user.overlay."
 
 // LayerOf returns where the volume has the layer of one of a spec's containers. It is empty if that has none.
 func LayerOf(s spec.Spec, img *image.Image, container string) string {
@@ -81,30 +75,31 @@ type Change struct {
 	ErasesOld bool
 	// OnCarry, if set, is called when files are about to move from an old layer into a state directory.
 	OnCarry func()
+
+	// [Change.Survey] sets the rest. stale is to be set aside, and returning is in layers that come back.
+	past           Past
+	stale          []layers.File
+	returning      []Entry
+	lacksLayersDir bool
 }
 
 // Displaces reports whether the old release could not go on with a volume to which the change has been applied.
 func (c Change) Displaces() bool { return Grows(c.Old, c.Next) || c.SetAsideAs != "" }
 
 // Rearranges reports whether [Change.Apply] has anything to do.
-func (c Change) Rearranges() bool { return c.Displaces() || c.ErasesOld }
+func (c Change) Rearranges() bool {
+	return c.Displaces() || c.ErasesOld || len(c.stale) > 0 || c.lacksLayersDir
+}
 
-// Apply is [Grow], and also moves into each new state directory what the container's layer has at that path.
+// Apply prepares a view that is not mounted for the next release. A directory that an earlier release gave up comes
+// back with what it held.
 func (c Change) Apply(ctx context.Context, view *volume.View) error {
-	arriving := newlyMounted(c.Old, c.Next)
-	isNew := map[spec.Directory]bool{}
-	for _, dir := range arriving {
-		_, err := layers.Find(view, dir.InVolume)
-		isNew[dir] = layers.IsAbsent(err) || dir.InVolume == "." && !c.Old.HasState()
-	}
-	if err := Grow(ctx, view, c.Old, c.Next, c.Image); err != nil {
+	t := newTree(view, c.Next, c.Image)
+	if err := c.setStaleAside(t); err != nil {
 		return err
 	}
-	t := newTree(view, c.Next, c.Image)
-	for _, dir := range arriving {
-		if err := c.carry(t, dir, isNew[dir]); err != nil {
-			return fmt.Errorf("move the files at %s into `state`: %w", dir, err)
-		}
+	if err := c.grow(ctx, t); err != nil {
+		return err
 	}
 	if err := c.setAside(t); err != nil || !c.ErasesOld {
 		return err
@@ -112,11 +107,47 @@ func (c Change) Apply(ctx context.Context, view *volume.View) error {
 	return c.eraseOld(t)
 }
 
-// newlyMounted returns the state directories at whose paths the containers have had their own roots until now.
-func newlyMounted(old, next spec.Spec) []spec.Directory {
-	return slices.DeleteFunc(next.Directories(), func(dir spec.Directory) bool {
-		return !old.Layered || slices.Contains(old.Container(dir.Sidecar).State, dir.Path)
-	})
+func (c Change) grow(ctx context.Context, t tree) error {
+	if c.Old.SingleDirectory() && !c.Next.SingleDirectory() {
+		if err := t.moveRootTo(spec.NestedPath("", c.Old.State[0])); err != nil {
+			return fmt.Errorf("make room beside %s: %w", c.Old.State, err)
+		}
+	}
+	arriving := newlyMounted(c.Old, c.Next)
+	for _, dir := range arriving {
+		if err := c.arrive(ctx, t, dir); err != nil {
+			return fmt.Errorf("move the files at %s into `state`: %w", dir, err)
+		}
+	}
+	for _, dir := range added(c.Old, c.Next) {
+		if slices.Contains(arriving, dir) {
+			continue
+		}
+		if err := t.provide(ctx, dir, dir.InVolume == "."); err != nil {
+			return err
+		}
+	}
+	if err := t.makeListed(); err != nil {
+		return err
+	}
+	return t.provideLayersDir()
+}
+
+// needsLayersDir reports whether the app could start before any layer is made. It sees the volume's root, and the
+// runtime can hide from it only a name that exists.
+func needsLayersDir(s spec.Spec) bool {
+	return s.Layered && s.SingleDirectory() && !s.HasLayer(s.Container(""))
+}
+
+func (t tree) provideLayersDir() error {
+	if !needsLayersDir(t.spec) {
+		return nil
+	}
+	dir, _, err := t.makeAll(layers.Dir, image.User{})
+	if err != nil {
+		return fmt.Errorf("make the directory %s: %w", layers.Dir, err)
+	}
+	return layers.Mark(t.view, dir.Inode, t.now)
 }
 
 func (c Change) oldLayer(container string) string {
@@ -126,149 +157,14 @@ func (c Change) oldLayer(container string) string {
 	return LayerOf(c.Old, c.OldImage, container)
 }
 
-// carry lets the layer's files replace those of a new directory, which are the image's. In any other they replace none.
-func (c Change) carry(t tree, dir spec.Directory, isNew bool) error {
-	layer := c.oldLayer(dir.Sidecar)
-	if layer == "" {
-		return nil
-	}
-	own, err := c.OldImage.OfContainer(c.Old, dir.Sidecar)
-	if err != nil {
-		return err
-	}
-	from, err := layers.Find(t.view, layers.File{Layer: layer, Path: mountPoint(own, dir)}.InVolume())
-	if layers.IsAbsent(err) || err == nil && !from.IsDir() {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	to, err := layers.Find(t.view, dir.InVolume)
-	if err != nil {
-		return err
-	}
-	if first, _ := t.view.ReadDir(from.Inode, "", 1); len(first) > 0 && c.OnCarry != nil { // merge meets any fault
-		c.OnCarry()
-	}
-	return t.merge(from, to.Inode, isNew)
-}
-
-// merge moves what a directory of a layer has into one of the state, which then shows what the overlay did.
-func (t tree) merge(from volume.Attr, to volume.Inode, replaces bool) error {
-	if replaces {
-		if err := t.adopt(from, to); err != nil {
-			return err
-		}
-	}
-	entries, err := t.view.ReadDir(from.Inode, "", 0)
-	for _, entry := range entries {
-		if err == nil && (to != volume.RootInode || entry.Name != layers.Dir) {
-			err = t.mergeEntry(from.Inode, to, entry.Name, replaces)
-		}
-	}
-	return err
-}
-
-// adopt gives a directory the owner and mode of a layer's, and empties it if that one hides the image's files.
-func (t tree) adopt(from volume.Attr, to volume.Inode) error {
-	xattrs, err := t.view.Xattrs(from.Inode)
-	if err != nil {
-		return err
-	}
-	if xattrs[overlayXattrs+"opaque"] == "y" {
-		entries, err := t.view.ReadDir(to, "", 0)
-		for _, entry := range entries {
-			if err == nil && (to != volume.RootInode || entry.Name != layers.Dir) {
-				err = t.removeAll(to, entry.Name)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	update := volume.Update{Fields: volume.SetUID | volume.SetGID | volume.SetMode, UID: from.UID, GID: from.GID}
-	update.Mode = from.Mode
-	_, err = t.view.SetAttr(to, update)
-	return err
-}
-
-func (t tree) mergeEntry(fromDir, toDir volume.Inode, name string, replaces bool) error {
-	from, err := t.view.Lookup(fromDir, name)
-	if err != nil {
-		return err
-	}
-	switch to, err := t.view.Lookup(toDir, name); {
-	case layers.IsAbsent(err):
-	case err != nil:
-		return err
-	case from.IsDir() && to.IsDir():
-		return t.merge(from, to.Inode, replaces)
-	case !replaces:
-		return nil
-	default:
-		if err := t.removeAll(toDir, name); err != nil {
-			return err
-		}
-	}
-	if from.IsWhiteout() {
-		return nil
-	}
-	if err := t.view.Rename(fromDir, name, toDir, name, 0, t.now); err != nil {
-		return err
-	}
-	if !from.IsDir() && !from.IsRegular() {
-		return nil
-	}
-	return t.dropOverlayMarks(from.Inode)
-}
-
-// dropOverlayMarks removes the whiteouts and the overlay's attributes from a tree that has left its layer.
-func (t tree) dropOverlayMarks(top volume.Inode) error {
-	isOverlays := func(name, _ string) bool { return strings.HasPrefix(name, overlayXattrs) }
-	for left := []volume.Inode{top}; len(left) > 0; left = left[1:] {
-		err := t.view.EditXattrs(left[0], 0, func(all map[string]string) error {
-			maps.DeleteFunc(all, isOverlays)
-			return nil
-		})
-		entries, _ := t.view.ReadDir(left[0], "", 0) // Any other kind of file has none.
-		for _, entry := range entries {
-			switch kind := entry.Mode & syscall.S_IFMT; {
-			case err != nil:
-			case kind == volume.WhiteoutMode:
-				err = t.view.Unlink(left[0], entry.Name, t.now)
-			case kind == syscall.S_IFDIR || kind == syscall.S_IFREG:
-				left = append(left, entry.Inode)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t tree) removeAll(dir volume.Inode, name string) error {
-	attr, err := t.view.Lookup(dir, name)
-	if err != nil || !attr.IsDir() {
-		return t.view.Unlink(dir, name, t.now)
-	}
-	if err := layers.Empty(t.view, attr.Inode, t.now); err != nil {
-		return err
-	}
-	return t.view.Rmdir(dir, name, t.now)
-}
-
 // setAside may be repeated for one release, whose earlier attempt may have committed.
 func (c Change) setAside(t tree) error {
 	for _, container := range c.Next.Containers() {
 		layer := LayerOf(c.Next, c.Image, container.Name)
-		parent, err := layers.Find(t.view, path.Dir(layer))
-		if c.SetAsideAs == "" || layer == "" || layers.IsAbsent(err) {
+		if c.SetAsideAs == "" || layer == "" {
 			continue
 		}
-		if name := path.Base(layer); err == nil {
-			err = t.view.Rename(parent.Inode, name, parent.Inode, name+c.SetAsideAs, volume.RenameNoReplace, t.now)
-		}
-		if err != nil && !layers.IsAbsent(err) && !errors.Is(err, fs.ErrExist) {
+		if err := t.move(layer, layer+c.SetAsideAs); err != nil {
 			return fmt.Errorf("set the layer %s aside: %w", layer, err)
 		}
 	}

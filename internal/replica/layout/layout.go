@@ -25,8 +25,6 @@ import (
 	"syscall"
 	"time"
 
-	securejoin "github.com/cyphar/filepath-securejoin"
-
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/layers"
@@ -48,7 +46,7 @@ type Contents struct {
 // Populate fills a new volume.
 func Populate(ctx context.Context, head *volume.View, c Contents) error {
 	if !c.Restored {
-		if err := CheckApart(c.Spec, c.Image, nil); err != nil {
+		if err := CheckApart(head, c.Spec, c.Image, nil); err != nil {
 			return err
 		}
 	}
@@ -73,7 +71,7 @@ func Populate(ctx context.Context, head *volume.View, c Contents) error {
 			return err
 		}
 	}
-	if err := t.makeListed(); err != nil {
+	if err := cmp.Or(t.makeListed(), t.provideLayersDir()); err != nil {
 		return err
 	}
 	return t.makeScratch()
@@ -125,23 +123,6 @@ func added(old, next spec.Spec) []spec.Directory {
 	})
 }
 
-// Grow prepares a view that is not mounted for the release that follows old. It never deletes
-// anything. A directory that an earlier release gave up comes back with what it held.
-func Grow(ctx context.Context, view *volume.View, old, next spec.Spec, img *image.Image) error {
-	t := newTree(view, next, img)
-	if old.SingleDirectory() && !next.SingleDirectory() {
-		if err := t.moveRootTo(spec.NestedPath("", old.State[0])); err != nil {
-			return fmt.Errorf("make room beside %s: %w", old.State, err)
-		}
-	}
-	for _, dir := range added(old, next) {
-		if err := t.provide(ctx, dir, dir.InVolume == "."); err != nil {
-			return err
-		}
-	}
-	return t.makeListed()
-}
-
 type tree struct {
 	view  *volume.View
 	spec  spec.Spec
@@ -155,28 +136,30 @@ func newTree(view *volume.View, s spec.Spec, img *image.Image) tree {
 	return tree{view: view, spec: s, image: img, now: time.Now().UnixNano()}
 }
 
-// provide makes a directory from its image, if it is missing or known to be empty. A `user` of the spec's gets a
-// new one. Otherwise it goes to the image's user, unless it has another owner than root. An app
-// that starts as root may have given it to a group, and keeps that.
+// provide makes a directory from its image, if it is missing or known to be empty.
 func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error {
-	img, user, err := t.image.For(t.spec, dir.Sidecar)
-	if err != nil {
-		return err
-	}
 	attr, created, err := t.makeAll(dir.InVolume, image.User{})
 	if err != nil {
 		return fmt.Errorf("state directory %s: %w", dir, err)
 	}
 	fresh := created || empty
-	if t.restored && !fresh {
-		return nil
-	}
 	if fresh {
-		if err := t.copyFromImage(ctx, img, dir, attr.Inode); err != nil {
+		if err := t.copyFromImage(ctx, dir, attr.Inode); err != nil {
 			return fmt.Errorf("copy the image's %s: %w", dir, err)
 		}
 	}
-	if attr, err = t.view.GetAttr(attr.Inode); err != nil {
+	return t.claim(dir, attr.Inode, fresh)
+}
+
+// claim gives a fresh directory to a `user` of the spec's. Otherwise it goes to the image's user, unless it has another
+// owner than root. An app that starts as root may have given it to a group, and keeps that.
+func (t tree) claim(dir spec.Directory, inode volume.Inode, fresh bool) error {
+	img, user, err := t.image.For(t.spec, dir.Sidecar)
+	if err != nil || t.restored && !fresh {
+		return err
+	}
+	attr, err := t.view.GetAttr(inode)
+	if err != nil {
 		return err
 	}
 	unclaimed := attr.UID == 0 && (user.UID != 0 || fresh && attr.GID == 0)
@@ -190,8 +173,16 @@ func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error
 	return err
 }
 
-func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Directory, into volume.Inode) error {
-	at, options := dir.Path, tarball.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now}
+func (t tree) importing(dir spec.Directory, into volume.Inode) tarball.Options {
+	return tarball.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now}
+}
+
+func (t tree) copyFromImage(ctx context.Context, dir spec.Directory, into volume.Inode) error {
+	img, err := t.image.OfContainer(t.spec, dir.Sidecar)
+	if err != nil {
+		return err
+	}
+	at, options := dir.Path, t.importing(dir, into)
 	isSeed := slices.ContainsFunc(t.spec.Container(dir.Sidecar).Seeds, func(s spec.File) bool { return s.Path == at })
 	if isSeed {
 		if img, at = t.image.Files(), image.SeedPath(dir.Sidecar, dir.Path); img == nil {
@@ -202,24 +193,25 @@ func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Dire
 			img, at = sharer, there
 		}
 	}
-	source, err := securejoin.SecureJoin(img.Root, at)
-	if err != nil {
+	found, _, err := root{image: img}.resolve(at)
+	switch source := img.Root + found.path; {
+	case err != nil || found.kind == 0:
 		return err
-	}
-	switch info, err := os.Lstat(source); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return err
-	case isSeed && info.Mode().IsRegular():
+	case isSeed && found.kind == syscall.S_IFREG:
 		packed, err := os.Open(source)
 		if err != nil {
 			return err
 		}
 		return errors.Join(tarball.Import(ctx, t.view, bufio.NewReader(packed), options), packed.Close())
-	case !info.IsDir():
+	case !found.isDir():
 		return syscall.ENOTDIR
+	default:
+		return t.copyDir(ctx, img, source, options)
 	}
+}
+
+// copyDir copies a directory of the node that lies in an image.
+func (t tree) copyDir(ctx context.Context, img *image.Image, source string, options tarball.Options) error {
 	direct, done := img.Reading()
 	defer done()
 	stream, stop := tarball.Packed(ctx, source, direct, options.Skip...)
@@ -245,11 +237,11 @@ func (t tree) sharerWithFiles(dir spec.Directory) (*image.Image, string) {
 }
 
 func hasFiles(img *image.Image, dir string) bool {
-	source, err := securejoin.SecureJoin(img.Root, dir)
-	if err != nil {
+	found, _, err := root{image: img}.resolve(dir)
+	if err != nil || !found.showsImage {
 		return false
 	}
-	entries, _ := os.ReadDir(source) // What is missing, or is no directory, has none.
+	entries, _ := os.ReadDir(img.Root + found.path) // The copy meets any fault.
 	return len(entries) > 0
 }
 

@@ -60,6 +60,10 @@ func populated(t *testing.T, c Contents) (*volume.View, error) {
 	return view, Populate(t.Context(), view, c)
 }
 
+func grow(t *testing.T, view *volume.View, old, next spec.Spec) error {
+	return Change{Old: old, Next: next, Image: sampleImage(t)}.Apply(t.Context(), view)
+}
+
 // leaves returns the attributes of all that is in a view, and the paths that have nothing below them.
 func leaves(view *volume.View) (names []string, attrs map[string]volume.Attr) {
 	attrs = map[string]volume.Attr{}
@@ -119,7 +123,7 @@ func TestNeitherAFileNorALinkCanBeAStateDirectory(t *testing.T) {
 	old := specWith("state: [/a, /b]")
 	view, err := populated(t, Contents{Spec: old, Stream: streamOf(t, "app/a/planted -> /etc")})
 	testkit.Check(t, err)
-	planted := Grow(t.Context(), view, old, specWith("state: [/a/planted, /b]"), sampleImage(t))
+	planted := grow(t, view, old, specWith("state: [/a/planted, /b]"))
 	for i, err := range []error{file, link, above, planted} {
 		if !errors.Is(err, syscall.ENOTDIR) {
 			t.Errorf("case %d: got %v", i, err)
@@ -136,14 +140,14 @@ func TestLinksMayNotPutOneStateDirectoryInAnother(t *testing.T) {
 		// A service that has run so goes on, unless the mounts change.
 		_, err := populated(t, Contents{Spec: s, Stream: streamOf(t), Restored: true})
 		before := func() (spec.Spec, *image.Image, error) { return s, img, nil }
-		testkit.Check(t, errors.Join(err, CheckApart(s, sampleImage(t), before)))
+		testkit.Check(t, errors.Join(err, CheckApart(nil, s, sampleImage(t), before)))
 		reversed := s
 		reversed.State = spec.Paths{s.State[1], s.State[0]}
-		if CheckApart(reversed, img, before) == nil {
+		if CheckApart(nil, reversed, img, before) == nil {
 			t.Errorf("%s: the other order is allowed", state)
 		}
 		unlinked := func() (spec.Spec, *image.Image, error) { return s, &image.Image{Root: dirWith(t)}, nil }
-		if CheckApart(s, img, unlinked) == nil {
+		if CheckApart(nil, s, img, unlinked) == nil {
 			t.Errorf("%s: a new link is allowed", state)
 		}
 	}
@@ -192,7 +196,7 @@ func TestReleasesAddDirectoriesAndLoseNone(t *testing.T) {
 		{"state: [/var/wiki, /new]", "app/new " + grown},
 	} {
 		next := specWith(step.spec)
-		testkit.Check(t, Grow(t.Context(), view, current, next, sampleImage(t)))
+		testkit.Check(t, grow(t, view, current, next))
 		if names, _ := leaves(view); !slices.Equal(names, strings.Fields(step.names)) {
 			t.Errorf("after %q the volume holds %q", step.spec, names)
 		}
@@ -212,7 +216,7 @@ func TestADirectoryKeepsItsOwnAttributesWhenASecondIsAdded(t *testing.T) {
 	}))
 	times := volume.Update{Fields: volume.SetAtime | volume.SetMtime, Atime: 7, Mtime: 8}
 	testkit.Must(view.SetAttr(volume.RootInode, times))
-	testkit.Check(t, Grow(t.Context(), view, old, next, sampleImage(t)))
+	testkit.Check(t, grow(t, view, old, next))
 	_, attrs := leaves(view)
 	moved := attrs["app/data"]
 	if got := testkit.Must(view.Xattrs(moved.Inode)); got["user.id"] != "42" || moved.Atime != 7 || moved.Mtime != 8 {
@@ -240,7 +244,7 @@ func TestListedDirectoriesAreMadeWithTheStateOrByALaterRelease(t *testing.T) {
 	if Grows(first, first) || !Grows(first, next) {
 		t.Error("Grows does not tell which release adds one")
 	}
-	testkit.Check(t, Grow(t.Context(), view, first, next, sampleImage(t)))
+	testkit.Check(t, grow(t, view, first, next))
 	if names, attrs := leaves(view); fmt.Sprint(names) != "[a/b later mine own]" || attrs["a/b"].UID != 1000 {
 		t.Errorf("the state holds %q, and a/b belongs to %d", names, attrs["a/b"].UID)
 	}

@@ -127,16 +127,18 @@ func (r *Rollout) enter(phase, event string, pending release.Release) {
 	r.cfg.Sandbox.Record(event, fmt.Sprintf("release %d: %s", pending.Number, phase))
 }
 
-// checkDirectories refuses a release in which one state directory would come to hide files of another.
+// checkDirectories refuses a release in which a mount would come to hide files of a state directory.
 func (r *Rollout) checkDirectories(pending release.Release) error {
-	if len(pending.Spec.Directories()) < 2 {
+	if !pending.Spec.HasState() || pending.Equal(r.history().Current().Code) {
 		return nil
 	}
 	img, err := r.cfg.Sandbox.Image(r.ctx, pending.ImageDigest)
 	if err != nil {
 		return err
 	}
-	if err := layout.CheckApart(pending.Spec, img, func() (spec.Spec, *image.Image, error) {
+	view := r.cfg.Store.Volume.View()
+	defer view.Close()
+	if err := layout.CheckApart(view, pending.Spec, img, func() (spec.Spec, *image.Image, error) {
 		current := r.history().Current()
 		img, err := r.cfg.Sandbox.Image(r.ctx, current.ImageDigest)
 		return current.Spec, img, err

@@ -3,8 +3,10 @@ package rollout
 // A new image begins with an empty layer. So a release is refused if the old layer has files that may be data.
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
@@ -22,14 +24,40 @@ func (r *Rollout) changeFor(pending release.Release) (change layout.Change, err 
 		change.SetAsideAs = fmt.Sprint("-r", pending.Number)
 	}
 	change.Image, err = r.cfg.Sandbox.Image(r.ctx, pending.ImageDigest)
-	if err != nil || !current.Spec.Layered {
+	if err != nil {
 		return change, err
 	}
-	change.OldImage, err = r.cfg.Sandbox.Image(r.ctx, current.ImageDigest)
+	if current.Spec.Layered {
+		change.OldImage, err = r.cfg.Sandbox.Image(r.ctx, current.ImageDigest)
+	}
 	if err != nil && !pending.IsForced() {
 		return change, fmt.Errorf("find what the app has written outside `state`, which --force skips: %w", err)
 	}
-	return change, nil
+	view := r.cfg.Store.Volume.View()
+	defer view.Close()
+	err = change.Survey(view, pastOf(r.history(), pending))
+	return change, err
+}
+
+// pastOf returns what a history says of the layers of its pending release.
+func pastOf(h release.History, pending release.Release) layout.Past {
+	request := sha256.Sum256([]byte(pending.Request)) // A restored service uses its numbers again.
+	past := layout.Past{KeepsTried: h.HasLeftWrites(), Suffix: fmt.Sprintf("-r%d-%x", pending.Number, request[:4])}
+	current, next, wasForced, isRecent := h.Current(), pending, false, true
+	for _, r := range slices.Backward(h) {
+		hasServed := r.State == release.Current || r.State == release.Superseded
+		isRecent = isRecent && (!hasServed || r.ImageDigest == current.ImageDigest)
+		switch {
+		case !hasServed && isRecent:
+			past.Tried = r.Time
+		case hasServed && r.ImageDigest == pending.ImageDigest && r.Spec.Layered:
+			past.Left, past.WasVetted = next.Time, !wasForced
+			return past
+		case hasServed:
+			next, wasForced = r, wasForced || r.IsForced()
+		}
+	}
+	return past
 }
 
 // noChange is for a rehearsal of the current release.
@@ -50,13 +78,16 @@ func (c layerCheck) vet(view *volume.View) error {
 	return c.vetSparing(view, func(file layers.File, content layers.Content) bool { return c.remade[file] == content })
 }
 
-func (c layerCheck) vetSparing(view *volume.View, spare func(layers.File, layers.Content) bool) error {
+func (c layerCheck) vetSparing(view *volume.View, spare layout.Spare) error {
 	if c.waived {
 		return nil
 	}
+	if err := c.change.CheckReturning(view); err != nil {
+		return err
+	}
 	hidden, err := c.change.Hidden(view, spare)
 	if len(hidden) > 0 {
-		return layout.HiddenError(hidden)
+		return layout.HiddenError{Entries: hidden, Next: c.change.Next}
 	}
 	return err
 }

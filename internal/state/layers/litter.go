@@ -1,7 +1,6 @@
 package layers
 
 import (
-	"bytes"
 	"regexp"
 )
 
@@ -34,19 +33,6 @@ func IsTrace(path string) bool {
 // NamedLikeLog reports whether a file's name says that it is a log. Many stores name their write-ahead logs so too.
 func NamedLikeLog(path string) bool { return logName.MatchString(path) }
 
-// leastPageBytes divides the size of any store that is made of pages.
-const leastPageBytes = 512
-
-// IsStore reports whether a file's size and first bytes suggest that it holds data, though it is named like litter.
-// A database is binary and made of whole pages, and a write-ahead log is binary where other logs are text.
-func IsStore(path string, sizeBytes int64, head []byte) bool {
-	if IsTrace(path) || cache.MatchString(path) {
-		return false
-	}
-	isBinary, isPaged := bytes.IndexByte(head, 0) >= 0, sizeBytes%leastPageBytes == 0
-	return isBinary && (isPaged || NamedLikeLog(path))
-}
-
 // Litter goes by the usual names of files that hold no data. Its methods take absolute paths in a container.
 type Litter struct {
 	// BesideState says that the spec has a `state`, and so has said where its data is. Without one, a file in /tmp
@@ -63,8 +49,7 @@ func (l Litter) Includes(path string) bool {
 	return l.BesideState && (isTemporary || logDir.MatchString(path) || NamedLikeLog(path))
 }
 
-// MayStayBehind reports whether a new image may start without a file, unless that [IsStore].
-// The old layer keeps it in any case.
-func (l Litter) MayStayBehind(path string) bool {
+// SeemsNoData is a guess for the advice of `check`. It must never decide whether a file is kept.
+func (l Litter) SeemsNoData(path string) bool {
 	return l.Includes(path) || IsTrace(path) || cache.MatchString(path) || toolFile.MatchString(path)
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestWhichFilesMayStayBehind(t *testing.T) {
+func TestWhichFilesSeemsNoData(t *testing.T) {
 	for want, paths := range map[bool]string{
 		true: "/run/a /var/run/a /var/lock/a /var/log/a /root/.cache/a /app/__pycache__/a " +
 			"/app/Cache/a /a.pid /a.lock /root/.bash_history",
@@ -13,8 +13,8 @@ func TestWhichFilesMayStayBehind(t *testing.T) {
 			"/tmp/a /var/tmp/a /app/logs/a",
 	} {
 		for path := range strings.FieldsSeq(paths) {
-			if (Litter{}).MayStayBehind(path) != want {
-				t.Errorf("may %s stay behind? want %t", path, want)
+			if (Litter{}).SeemsNoData(path) != want {
+				t.Errorf("does %s seem to hold no data? want %t", path, want)
 			}
 		}
 	}

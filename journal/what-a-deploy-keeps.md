@@ -1,0 +1,23 @@
+# What a deploy keeps
+
+## The problem
+
+An independent test at 168e7f81 showed about a dozen ways in which a deploy hid, tore or revived the files of a [layer](layers.md), nearly all with an exit code of 0.
+The code imitated the overlay in parts, told data from litter by name, and tied a layer to nothing but its image.
+
+## The decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What does a container see at a path? | One resolver, which a test compares with the kernel's overlay on random images and changes. | Mounting the overlay to copy from it: a carry would then copy every byte, where it now renames. |
+| A new state directory where the app has changed something | The old image's files under the layer's. | The new image's: a store that was made at build time is torn. |
+| A directory that has files, over others in the layer | No merge. The usual refusal for hidden files applies. | Merging by name, which mixes two stores. |
+| The order of mounts | The root's scratch first, and the rest by name as before. | Sorting all by their resolved paths: of two state directories that links nest, a live service would suddenly see the other. |
+| What is litter? | Nothing but bytecode. | Better patterns. Each earlier refinement had left another kind of data out. |
+| A layer that returns | The history says whether `--force` left it. If not it is set aside, and otherwise it is refused beside newer files. | Always beginning empty: a rollback would not undo a mistaken `--force`. A mark in the layer: those of 0.5.0 have none. |
+
+## What it misses
+
+- "Newer" compares files' times of change with the time of a release. If the service moved to a node whose clock is behind, and wrote only within that difference, a layer that `--force` left comes back unasked.
+- A change of only a file's owner or mode stays behind with no refusal.
+- A forced rollback brings back all that `--force` had left, caches included.
