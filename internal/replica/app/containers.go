@@ -131,5 +131,10 @@ func ForLayers(s spec.Spec, options capture.Options) capture.Options {
 	if s.Layered {
 		options.LayersDir, options.Litter = layers.Dir, layout.LitterOf(s)
 	}
+	for _, dir := range s.Directories() {
+		if !s.SingleDirectory() && !options.Follow {
+			options.StateDirs = append(options.StateDirs, dir.InVolume)
+		}
+	}
 	return options
 }

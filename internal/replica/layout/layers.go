@@ -50,8 +50,11 @@ func MakeLayers(view *volume.View, s spec.Spec, img *image.Image) error {
 }
 
 // HasData reports whether anything is stored under `state`.
-func HasData(view *volume.View) (found bool) {
-	_ = layers.Walk(view, ".", func(name string, attr volume.Attr) error { // a fault of the volume ends its member
+func HasData(view *volume.View) bool { return HasDataIn(view, ".") }
+
+// HasDataIn is [HasData] for one directory of the volume.
+func HasDataIn(view *volume.View, dir string) (found bool) {
+	_ = layers.Walk(view, dir, func(name string, attr volume.Attr) error { // a fault of the volume ends its member
 		if name == layers.Dir {
 			return fs.SkipDir
 		}
@@ -73,6 +76,8 @@ type Change struct {
 	SetAsideAs string
 	// ErasesOld erases every layer that no container of either release has.
 	ErasesOld bool
+	// Rewrites give the new settings to files that have the old ones.
+	Rewrites []Rewrite
 	// OnCarry, if set, is called when files are about to move from an old layer into a state directory.
 	OnCarry func()
 
@@ -84,7 +89,9 @@ type Change struct {
 }
 
 // Displaces reports whether the old release could not go on with a volume to which the change has been applied.
-func (c Change) Displaces() bool { return Grows(c.Old, c.Next) || c.SetAsideAs != "" }
+func (c Change) Displaces() bool {
+	return Grows(c.Old, c.Next) || c.SetAsideAs != "" || len(c.Rewrites) > 0
+}
 
 // Rearranges reports whether [Change.Apply] has anything to do.
 func (c Change) Rearranges() bool {
@@ -95,6 +102,9 @@ func (c Change) Rearranges() bool {
 // back with what it held.
 func (c Change) Apply(ctx context.Context, view *volume.View) error {
 	t := newTree(view, c.Next, c.Image)
+	if err := c.rewrite(t); err != nil {
+		return err
+	}
 	if err := c.setStaleAside(t); err != nil {
 		return err
 	}

@@ -167,7 +167,7 @@ func TestWhatScratchHasCoveredDoesNotComeBackWithoutIt(t *testing.T) {
 func TestNoMountMayHideAStateDirectoryOrLeadNowhere(t *testing.T) {
 	for next, says := range map[string]string{
 		"state: /loop": "too many levels",
-		"state: /srv/a\nfiles: {/link: {text: a}}":                                              "overlap",
+		"state: /srv/a\nfiles: {/link: {text: a}}":                                                    "overlap",
 		"state: /data\nsidecars: {db: {image: a, state: /srv, shares: [{path: /link, from: /data}]}}": "overlap",
 	} {
 		c, view := changeOn(t, "", next, "old")

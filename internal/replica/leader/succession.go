@@ -1,8 +1,12 @@
 package leader
 
 import (
+	"slices"
+
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -36,17 +40,30 @@ func (l *Leader) Succession(pending release.Release, rehearse Rehearse) stateche
 		p.AwaitFirstRun(l.ctx) // The deploy may have woken it a moment ago.
 		mount, known = l.startOf(current)
 	}
-	soughtInVain := mount.Found == 0 && mount.Lookups > 0 // It may have stored those files since.
+	judged := l.JudgedFor(pending)
+	missed := statecheck.Missed(judged, current.Spec, mount)
+	soughtInVain := mount.Found == 0 && mount.Lookups > 0 || len(missed) > 0 // It may have stored those files since.
 	if (!known || soughtInVain) && rehearse != nil {
 		if seen, err := rehearse(current); err == nil || seen.Found > 0 {
-			mount = seen
+			mount, missed = seen, statecheck.Missed(missed, current.Spec, seen)
 			l.noteStart(current, mount, true)
 		} else {
 			s.Assumed = !known
 		}
 	}
 	s.OpensAtStart, s.FindsAtStart = mount.Files > 0 || s.Assumed, mount.Found > 0 || s.Assumed
+	s.FindsIn = slices.DeleteFunc(judged, func(dir spec.Directory) bool {
+		return !s.Assumed && slices.Contains(missed, dir)
+	})
 	return s
+}
+
+// JudgedFor returns those directories of [statecheck.Judged] that have data.
+func (l *Leader) JudgedFor(pending release.Release) []spec.Directory {
+	view := l.cfg.Store.Volume.View()
+	defer view.Close()
+	isEmpty := func(dir spec.Directory) bool { return !layout.HasDataIn(view, dir.InVolume) }
+	return slices.DeleteFunc(statecheck.Judged(l.cfg.Store.Releases().Current.Spec, pending.Spec), isEmpty)
 }
 
 func (l *Leader) startOf(r release.Release) (_ capture.Stats, known bool) {

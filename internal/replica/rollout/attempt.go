@@ -100,6 +100,9 @@ func (r *Rollout) attempt(pending release.Release) error {
 	if err != nil {
 		return err
 	}
+	if change.Rewrites, err = r.rewritesFor(pending, change); err != nil {
+		return err
+	}
 	check, err := r.checkLayers(pending, change)
 	if err != nil {
 		return err
@@ -200,7 +203,7 @@ func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succes
 	trial.Judge = func(atStart capture.Stats) error {
 		succession := succession
 		atStart = r.cfg.Leader.WithoutLeftovers(atStart)
-		if succession == (statecheck.Succession{}) { // The old app may have saved its first data only as it stopped.
+		if succession.State == "" { // The old app may have saved its first data only as it stopped.
 			succession = r.successionFor(pending, atStart)
 		}
 		return succession.Judge(pending.Spec, atStart)

@@ -3,6 +3,7 @@ package rollout
 // A new image begins with an empty layer. So a release is refused if the old layer has files that may be data.
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -124,17 +125,31 @@ func (r *Rollout) checkLayers(pending release.Release, change layout.Change) (la
 // holds nothing that a client has given it. If it does not start, the verdict stays as it was.
 func (r *Rollout) vetBesideFreshStart(check layerCheck, view *volume.View, verdict error) (_, fault error) {
 	current := r.history().Current()
-	afresh := noChange(current)
-	afresh.SetAsideAs = "-rehearsal"
-	_, fault = r.runPrivately(current, afresh, new(app.Output), func(run privateRun) error {
-		_ = run.await(r.ctx, func() bool { return false }, true) // One that fails may have written those files by then.
-		return run.mount.Cut(r.ctx, run.app, func() error {
-			verdict = check.vetSparing(view, func(file layers.File, content layers.Content) bool {
-				check.remade[file], _ = layers.ContentIn(run.view, file.InVolume()) // what cannot be read equals nothing
-				return check.remade[file] == content
-			})
-			return nil
+	_, fault = r.afterStart(current, afresh(noChange(current)), func(started *volume.View) error {
+		verdict = check.vetSparing(view, func(file layers.File, content layers.Content) bool {
+			check.remade[file], _ = layers.ContentIn(started, file.InVolume()) // what cannot be read equals nothing
+			return check.remade[file] == content
 		})
+		return nil
 	})
 	return verdict, fault
+}
+
+// afresh returns a change that also gives each container an empty layer.
+func afresh(change layout.Change) layout.Change {
+	change.SetAsideAs = "-rehearsal"
+	return change
+}
+
+// afterStart shows the files of a private start, once that is healthy, has called out or has failed. One that fails
+// may have written some by then.
+func (r *Rollout) afterStart(
+	code release.Release, change layout.Change, look func(*volume.View) error,
+) (started bool, fault error) {
+	_, fault = r.runPrivately(code, change, new(app.Output), func(run privateRun) error {
+		err := run.await(r.ctx, func() bool { return false }, true)
+		started = err == nil || errors.Is(err, errCalledOut)
+		return run.mount.Cut(r.ctx, run.app, func() error { return look(run.view) })
+	})
+	return started, cmp.Or(fault, r.ctx.Err())
 }

@@ -64,7 +64,7 @@ func (r *Rollout) rehearse(pending release.Release, change layout.Change) (succe
 
 // successionFor returns what a start with those figures is compared with.
 func (r *Rollout) successionFor(pending release.Release, atStart capture.Stats) statecheck.Succession {
-	if atStart.Found > 0 { // That passes, whatever the current release does.
+	if statecheck.FindsAll(r.cfg.Leader.JudgedFor(pending), pending.Spec, atStart) { // That passes in any case.
 		return r.cfg.Leader.Succession(pending, nil)
 	}
 	return r.cfg.Leader.Succession(pending, r.rehearseCurrent)
@@ -73,9 +73,10 @@ func (r *Rollout) successionFor(pending release.Release, atStart capture.Stats) 
 // rehearseCurrent is a [leader.Rehearse]. It needs to see no more of an app that has found its data.
 func (r *Rollout) rehearseCurrent(current release.Release) (atStart capture.Stats, _ error) {
 	r.phase.Store(new("seeing how the current release opens its data"))
+	judged := r.cfg.Leader.JudgedFor(current)
 	unhealthy, err := r.runPrivately(current, noChange(current), new(app.Output), func(run privateRun) error {
 		defer func() { atStart = run.mount.Stats() }()
-		return run.await(r.ctx, func() bool { return run.mount.Stats().Found > 0 }, true)
+		return run.await(r.ctx, func() bool { return statecheck.FindsAll(judged, current.Spec, run.mount.Stats()) }, true)
 	})
 	return atStart, errors.Join(unhealthy, err)
 }

@@ -109,7 +109,8 @@ type mount struct {
 // suits compares the options that come from a release's spec.
 func (m *mount) suits(options capture.Options) bool {
 	return m.options.Locks == options.Locks && m.options.LayersDir == options.LayersDir &&
-		m.options.Litter == options.Litter && slices.Equal(m.options.Disposable, options.Disposable)
+		m.options.Litter == options.Litter && slices.Equal(m.options.Disposable, options.Disposable) &&
+		slices.Equal(m.options.StateDirs, options.StateDirs)
 }
 
 // NewKeeper returns a Keeper that is not standing by. It must be closed before the volume is.

@@ -4,6 +4,7 @@ package statecheck
 // those has not found the data. A volume numbers its files upwards, so they lie between two marks.
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -68,5 +69,9 @@ func (l Leftovers) Discount(mount capture.Stats) capture.Stats {
 	if isLeftover(mount.OldestFound) && isLeftover(mount.NewestFound) {
 		mount.Found = 0
 	}
+	mount.FoundIn = maps.Clone(mount.FoundIn)
+	maps.DeleteFunc(mount.FoundIn, func(_ string, finds capture.Finds) bool {
+		return isLeftover(finds.Oldest) && isLeftover(finds.Newest)
+	})
 	return mount
 }

@@ -77,6 +77,7 @@ func (fs *fileSystem) noteFound(inode volume.Inode) {
 	if first := fs.firstMade.Load(); first == 0 || uint64(inode) < first {
 		keepExtreme(&fs.oldestFound, inode, func(known volume.Inode) bool { return known == 0 || inode < known })
 		keepExtreme(&fs.newestFound, inode, func(known volume.Inode) bool { return inode > known })
+		fs.noteFoundIn(inode)
 		fs.found.Add(1)
 	}
 }

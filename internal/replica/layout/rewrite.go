@@ -1,0 +1,129 @@
+package layout
+
+// A layer outlasts a change of settings, and so would the files into which a start has filled the old ones.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/state/layers"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// Copy is a file of a layer, or a link, in memory. The zero Copy is that of no file.
+type Copy struct {
+	Content layers.Content
+	// Bytes has a link's target.
+	Bytes []byte
+	attr  volume.Attr
+}
+
+// CopyOf reads a file. Whatever is neither regular nor a link counts as none.
+func CopyOf(view *volume.View, file layers.File) (c Copy, err error) {
+	c.attr, err = layers.Find(view, file.InVolume())
+	if layers.IsAbsent(err) || err == nil && !c.attr.IsRegular() && !c.attr.IsSymlink() {
+		return Copy{}, nil
+	}
+	if c.Content, err = layers.ContentIn(view, file.InVolume()); err != nil {
+		return Copy{}, err
+	}
+	if c.attr.IsSymlink() {
+		target, err := view.Readlink(c.attr.Inode)
+		c.Bytes = []byte(target)
+		return c, err
+	}
+	c.Bytes = make([]byte, c.attr.Size)
+	if _, err = view.ReadAt(c.attr.Inode, c.Bytes, 0); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return c, err
+}
+
+// Rewrite replaces a file of a layer, provided that it still has the content From.
+type Rewrite struct {
+	File layers.File
+	From layers.Content
+	To   Copy
+}
+
+// EachKept visits the files and links that a container has written, and that the next release would find in the same
+// layer. Like [layers.Walk] it obeys [fs.SkipAll].
+func (c Change) EachKept(view *volume.View, container string, visit func(layers.File, volume.Attr) error) error {
+	if layer := c.oldLayer(container); layer == "" || layer != LayerOf(c.Next, c.Image, container) {
+		return nil
+	}
+	s, err := newSearch(view, c.Old, c.OldImage, container)
+	if err != nil {
+		return err
+	}
+	next := c.Next.Container(container)
+	s.givenUp = append(s.givenUp, s.from.mountPoints(slices.Concat(next.Mounted(), next.RootScratch)...)...)
+	for _, file := range next.Files {
+		s.givenUp = append(s.givenUp, s.from.mountPoints(file.Path)...)
+	}
+	s.disposable = nil
+	return s.walk("/", func(file layers.File, attr volume.Attr) error {
+		if !attr.IsRegular() && !attr.IsSymlink() {
+			return nil
+		}
+		return visit(file, attr)
+	})
+}
+
+// KeepsAny reports whether [Change.EachKept] would visit a file.
+func (c Change) KeepsAny(view *volume.View, container string) (found bool, _ error) {
+	err := c.EachKept(view, container, func(layers.File, volume.Attr) error { found = true; return fs.SkipAll })
+	return found, err
+}
+
+func (c Change) rewrite(t tree) error {
+	for _, r := range c.Rewrites {
+		has, err := layers.ContentIn(t.view, r.File.InVolume())
+		if err == nil && has != r.From && !c.Next.IsDisposable(r.File.Path) {
+			err = errors.New("the app has changed it meanwhile, so try again")
+		}
+		if err == nil {
+			err = t.replace(r.File.InVolume(), r.To)
+		}
+		if err != nil {
+			return fmt.Errorf("give %s the new settings: %w", printable(r.File.String()), err)
+		}
+	}
+	return nil
+}
+
+func (t tree) replace(name string, with Copy) error {
+	dir, err := layers.Find(t.view, path.Dir(name))
+	if err == nil {
+		err = t.view.Unlink(dir.Inode, path.Base(name), t.now)
+	}
+	if isRemoval := with.Content == (layers.Content{}); isRemoval && layers.IsAbsent(err) {
+		return nil
+	} else if isRemoval || err != nil {
+		return err
+	}
+	file := volume.NewFile{Mode: with.attr.Mode, UID: with.attr.UID, GID: with.attr.GID}
+	if with.attr.IsSymlink() {
+		file.Target = string(with.Bytes)
+	}
+	made, err := t.view.Create(dir.Inode, path.Base(name), file, t.now)
+	if err == nil && made.IsRegular() {
+		_, err = t.view.WriteAt(made.Inode, with.Bytes, 0, t.now)
+	}
+	return err
+}
+
+// OutdatedError returns the refusal of a release whose new settings may not reach some files.
+func (c Change) OutdatedError(files []layers.File) error {
+	var entries []Entry
+	for _, file := range files {
+		entries = append(entries, Entry{File: file})
+	}
+	return fmt.Errorf("the app may have put its old variables, secrets or files into %s, and a start would not "+
+		"replace them there. %sWith --force they stay as they are, until `driftwell restart "+
+		"--fresh` sets the whole layer aside", listed(entries), remedies(c.Next, entries))
+}
