@@ -212,10 +212,8 @@ func compareWithKernel(t *testing.T, rng *rand.Rand) (carried int) {
 func expectRefusalOfAnyDifference(t *testing.T, c Change, view *volume.View, saw map[string]seenFile) {
 	c.Next, c.Image = c.Old, &image.Image{Root: c.OldImage.Root, Digest: "new"}
 	sees := treeAt(t, c.Image.Root)
-	for _, files := range []map[string]seenFile{saw, sees} {
-		if files["/tmp"].mode&syscall.S_IFMT == syscall.S_IFDIR { // The runtime provides it.
-			delete(files, "/tmp")
-		}
+	if _, inImage := sees["/tmp"]; !inImage && saw["/tmp"].mode&syscall.S_IFMT == syscall.S_IFDIR {
+		delete(saw, "/tmp") // The runtime provides it.
 	}
 	isSame := maps.EqualFunc(saw, sees, func(a, b seenFile) bool {
 		return a.text == b.text && a.mode&syscall.S_IFMT == b.mode&syscall.S_IFMT
