@@ -906,3 +906,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A new state directory differed from what the app had seen](a-new-state-directory-differed.md)
 - [Names decided which files a deploy gave up](names-gave-files-up.md)
 - [A rollback revived a cache](a-rollback-revived-a-cache.md)
+- [A changed secret did not reach the app](a-changed-secret-did-not-reach-the-app.md)
+- [One container's finds excused another](one-containers-finds-excused-another.md)

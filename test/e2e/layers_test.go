@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -153,6 +154,41 @@ func TestARollbackBringsBackNoOldCacheBesideNewerData(t *testing.T) {
 	expectRefusal(c, []string{"rollback", s.Name}, "would bring back", "/cache/price")
 	c.Run("rollback", s.Name, "--force")
 	expectFiles(s, "a forced rollback", map[string]string{"/code": "1", "/cache/price": "25"})
+}
+
+func TestNewSettingsReachTheFilesIntoWhichAStartFillsThem(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := c.Extended(drawerSpec(), map[string]string{"etc/app.conf": "token=@TOKEN@"})
+	spec = spec.WithEnv("TEMPLATE", "/etc/app.conf", "STAMP", "/stamp")
+	s := c.Deploy(spec.WithEnv("TOKEN", "first"), "--primary", "london")
+	s.Expect("200", "london-1", "PUT /file/uploads/a", "saved")
+	expect := func(after, token string) {
+		t.Helper()
+		expectFiles(s, after, map[string]string{"/etc/app.conf": "token=" + token, "/uploads/a": "saved"})
+	}
+	c.Deploy(spec.WithEnv("TOKEN", "second"))
+	expect("a new variable", "second")
+	c.Run("rollback", s.Name)
+	expect("a rollback", "first")
+
+	withSecret := func(spec rig.Spec, token string) []string {
+		file := filepath.Join(t.TempDir(), "env")
+		c.Must(os.WriteFile(file, []byte("TOKEN="+token+"\n"), 0o600))
+		return append(deployArgs(c, spec), "--secrets", file)
+	}
+	spec = spec.WithEnv("HASH", "/auth/hash")
+	c.Run(withSecret(spec, "leaked-token")...)
+	expect("a new secret", "leaked-token")
+	expectRefusal(c, withSecret(spec, "fresh-token"), "into /auth/hash, and", "`scratch: [/auth]`")
+	spec = spec.With(rig.Spec{"scratch": []string{"/auth"}})
+	c.Run(withSecret(spec, "fresh-token")...)
+	expect("a changed secret", "fresh-token")
+
+	s.Expect("200", "london-1", "PUT /file/etc/app.conf", "token=fresh-token edited")
+	expectRefusal(c, withSecret(spec, "third-token"), "into /etc/app.conf, and")
+	c.Run(append(withSecret(spec, "third-token"), "--force")...)
+	expect("a forced secret", "fresh-token edited")
 }
 
 func TestAFreshRestartSetsTheLayerAsideUntilACommandErasesIt(t *testing.T) {

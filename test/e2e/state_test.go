@@ -151,3 +151,19 @@ func TestKioskIsNotReleasedOnAnEmptyStoreWhenItLooksInTheWrongPlace(t *testing.T
 	expectRefusal(c, deployArgs(c, moved.WithEnv("KIOSK_DIR", "/srv/new")), "without looking at the existing data")
 	s.Expect("200", "london-1", "GET /files/note", "")
 }
+
+func TestASidecarThatIgnoresItsDataIsRefusedThoughTheAppFindsItsOwn(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	dbImage := c.Rebuilt(drawerSpec(), "db")["image"]
+	storingIn := func(name string) rig.Spec {
+		db := rig.Spec{
+			"image": dbImage, "state": "/db", "port": 9000,
+			"env": map[string]string{"SETTINGS": name, "ADDRESS": ":9000"},
+		}
+		return drawerSpec().With(rig.Spec{"state": "/data", "sidecars": rig.Spec{"db": db}}).WithEnv("SETTINGS", "/data/key")
+	}
+	c.Deploy(storingIn("/db/table"), "--primary", "london")
+	expectRefusal(c, deployArgs(c, storingIn("/db18/table")), "without looking at the existing data", "db:/db")
+	c.Deploy(storingIn("/db/table").WithEnv("VERSION", "2"))
+}

@@ -172,8 +172,8 @@ func (s *search) differs(entry Entry, attr volume.Attr) (bool, error) {
 	if now.hidesImage && next.showsImage {
 		return s.bringsBack(now)
 	}
-	isEmptyAndNew := !now.showsImage && !next.isDir() && !hasEntries(s.from.view, attr)
-	return isEmptyAndNew && !s.provided.leadThrough(entry.Path) && !s.covered.leadThrough(entry.Path), nil
+	isProvided := next.kind == 0 && (s.provided.leadThrough(entry.Path) || s.covered.leadThrough(entry.Path))
+	return !now.showsImage && !next.isDir() && !isProvided && !hasEntries(s.from.view, attr), nil
 }
 
 // bringsBack reports whether the next image has a name that is missing in a directory which the app has made anew.

@@ -10,10 +10,12 @@
 //	GET    /pid          returns what tells this process from others
 //	POST   /crash        exits soon after its answer
 //
-// Each of these variables names a file:
+// It listens at ADDRESS, or else on port 8080. Each of these variables names a file:
 //
 //	SETTINGS    is written at each start, with the same bytes
 //	STAMP       is written at each start, with new bytes
+//	TEMPLATE    has the variable TOKEN filled in for @TOKEN@ at each start, as by sed -i
+//	HASH        is made if it is missing, with bytes that are new each time
 //	PID_FILE    is made at each start, which fails if it exists
 //	NAMELESS    is made and removed at each start, and has its mode changed by each request
 //	ACCESS_LOG  gets a line for each request
@@ -21,6 +23,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -30,6 +33,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -46,7 +50,8 @@ func main() {
 	}
 	self := rand.Text()
 	err := errors.Join(save(os.Getenv("SETTINGS"), "settings", os.O_TRUNC), save(os.Getenv("STAMP"), self, os.O_TRUNC),
-		save(os.Getenv("PID_FILE"), "1", os.O_EXCL))
+		save(os.Getenv("PID_FILE"), "1", os.O_EXCL), fillIn(os.Getenv("TEMPLATE")))
+	_ = save(os.Getenv("HASH"), self, os.O_EXCL) // An earlier start may have made it.
 	if name := os.Getenv("NAMELESS"); name != "" && err == nil {
 		nameless, err = os.Create(name)
 		err = errors.Join(err, os.Remove(name))
@@ -78,7 +83,7 @@ func main() {
 		time.AfterFunc(200*time.Millisecond, func() { os.Exit(1) })
 		return nil
 	})
-	log.Fatal(http.ListenAndServe(":8080", nil))
+	log.Fatal(http.ListenAndServe(cmp.Or(os.Getenv("ADDRESS"), ":8080"), nil))
 }
 
 func handle(pattern string, serve func(w io.Writer, body io.Reader, name string) error) {
@@ -91,6 +96,15 @@ func handle(pattern string, serve func(w io.Writer, body io.Reader, name string)
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		}
 	})
+}
+
+// fillIn does nothing for an empty name.
+func fillIn(name string) error {
+	if name == "" {
+		return nil
+	}
+	text, err := os.ReadFile(name)
+	return errors.Join(err, save(name, strings.ReplaceAll(string(text), "@TOKEN@", os.Getenv("TOKEN")), os.O_TRUNC))
 }
 
 // save does nothing for an empty name.
