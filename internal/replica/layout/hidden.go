@@ -61,7 +61,8 @@ func (c Change) Hidden(view *volume.View, spare Spare) (found []Entry, _ error) 
 		s.spare, s.disposable = spare, c.Next.Disposable
 		tops := dirs{"/"}
 		if next := c.Next.Container(old.Name); next.Name == old.Name {
-			if s.next, err = rootOf(view, c.Next, c.Image, old.Name); err != nil {
+			s.next, err = rootOf(view, c.Next, c.Image, old.Name)
+			if err != nil {
 				return nil, err
 			}
 			s.givenUp = append(s.givenUp, s.from.mountPoints(next.RootScratch...)...)

@@ -28,7 +28,8 @@ func CopyOf(view *volume.View, file layers.File) (c Copy, err error) {
 	if layers.IsAbsent(err) || err == nil && !c.attr.IsRegular() && !c.attr.IsSymlink() {
 		return Copy{}, nil
 	}
-	if c.Content, err = layers.ContentIn(view, file.InVolume()); err != nil {
+	c.Content, err = layers.ContentIn(view, file.InVolume())
+	if err != nil {
 		return Copy{}, err
 	}
 	if c.attr.IsSymlink() {

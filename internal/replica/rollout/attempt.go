@@ -100,7 +100,8 @@ func (r *Rollout) attempt(pending release.Release) error {
 	if err != nil {
 		return err
 	}
-	if change.Rewrites, err = r.rewritesFor(pending, change); err != nil {
+	change.Rewrites, err = r.rewritesFor(pending, change)
+	if err != nil {
 		return err
 	}
 	check, err := r.checkLayers(pending, change)
