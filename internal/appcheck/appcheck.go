@@ -27,6 +27,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/layers"
 )
 
 // Config is what to try.
@@ -191,6 +192,9 @@ type trial struct {
 	hasSpentRead bool
 	// readsArePure is set once each sample read has been seen to change nothing, even one that the spec calls a write.
 	readsArePure bool
+	// disposablesAtStart is from before any sample, and guesses has the names of those that may hold data.
+	disposablesAtStart map[string]layers.Content
+	guesses            []string
 }
 
 // tryRequests tries the app with HTTP requests.
@@ -210,14 +214,14 @@ func tryRequests(ctx context.Context, cfg Config) (*Report, error) {
 		return &t.Report, nil
 	}
 	cfg.Spec.Disposable, cfg.Dir = slices.Concat(cfg.Spec.Disposable, names), filepath.Join(cfg.Dir, "again")
-	again, err := hold(ctx, cfg)
+	again, err := hold(ctx, cfg, (*trial).findGuesses)
 	if err != nil {
 		return nil, err
 	}
 	lostNothing := !slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers}, func(q Question) bool {
 		return again.Finding(q).Outcome.worseThan(t.Finding(q).Outcome)
 	})
-	if lostNothing && again.Readers != spec.ReadersNone {
+	if lostNothing && again.Readers != spec.ReadersNone && !t.noteGuesses(names, again) {
 		t.Readers, t.Disposable, t.Reads = again.Readers, cfg.Spec.Disposable, again.Reads
 		t.LiveMayStay = again.LiveMayStay
 		*t.Finding(PureReads) = *again.Finding(PureReads) // No data is at stake in what reads do to those files.
@@ -266,16 +270,20 @@ func newReport(declared spec.Spec) Report {
 	}}
 }
 
-// hold holds one trial with HTTP requests.
-func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
+// hold holds one trial with HTTP requests, which ends with any further steps.
+func hold(ctx context.Context, cfg Config, further ...func(*trial, context.Context) error) (_ *trial, err error) {
 	t := &trial{Report: newReport(cfg.Spec), needSamples: needSamples}
 	t.askAboutKeys(cfg.Spec)
 	if err := t.classify(cfg.Spec, cfg.Samples); err != nil {
 		return nil, err
 	}
-	if err := t.hold(ctx, cfg, []func(context.Context) error{
+	steps := []func(context.Context) error{
 		t.tryWrites, t.tryReads, t.trySettings, t.tryRestart, t.tryCrashes, t.concludeSnapshots, t.concludeLive,
-	}); err != nil {
+	}
+	for _, step := range further {
+		steps = append(steps, func(ctx context.Context) error { return step(t, ctx) })
+	}
+	if err := t.hold(ctx, cfg, steps); err != nil {
 		return nil, err
 	}
 	t.recommend()

@@ -262,6 +262,14 @@ func TestDisposableFilesAreOfferedOnlyIfTheyHoldNoData(t *testing.T) {
 			t.Errorf("got %+v", report)
 		}
 	})
+	t.Run("each start writes a file that no sample shows", func(t *testing.T) {
+		env := []string{apps.EnvTicker + "=written 1h", apps.EnvTickAtStart + "=1"}
+		report := testkit.Must(tryWith(t, declare(), images.Hostile, "mmap", "/healthz", samples, env...))
+		doubts := strings.Contains(strings.Join(report.Notes, " "), "which may hold data")
+		if len(report.Disposable) > 0 || report.Readers != spec.ReadersNone || !doubts {
+			t.Errorf("got %+v", report)
+		}
+	})
 	t.Run("the log is declared", func(t *testing.T) {
 		report := testkit.Must(tryWith(t, declare("quaystall.db-shm", "quaystall.db-wal"), images.Quaystall, "serve", "/healthz", samples))
 		if !report.Any(appcheck.Failed) || report.Readers != spec.ReadersNone {

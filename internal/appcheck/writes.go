@@ -43,6 +43,10 @@ func (t *trial) tryWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	t.disposablesAtStart, err = t.disposables(started)
+	if err != nil {
+		return err
+	}
 	changedOnce, err := t.sendOnce(ctx)
 	if err != nil {
 		return err

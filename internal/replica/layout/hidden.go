@@ -100,13 +100,13 @@ func newSearch(view *volume.View, s spec.Spec, img *image.Image, container strin
 	}
 	c := s.Container(container)
 	mounts := slices.Concat(c.Mounted(), c.RootScratch)
-	provided := slices.Concat(mounts, c.MadeDirs, []string{"/tmp", "/etc", c.WorkingDir, from.image.WorkingDir})
+	provided := slices.Concat(mounts, c.MadeDirs, []string{c.WorkingDir, from.image.WorkingDir})
 	for _, file := range c.Files {
 		provided = append(provided, file.Path)
 	}
 	return &search{
 		from: from, next: root{view: view, image: from.image}, disposable: s.Disposable,
-		givenUp: from.mountPoints(mounts...), provided: from.mountPoints(provided...),
+		givenUp: from.mountPoints(mounts...), provided: append(from.mountPoints(provided...), "/tmp", "/etc"),
 		spare: spareNone,
 	}, nil
 }

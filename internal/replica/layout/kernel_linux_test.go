@@ -162,6 +162,7 @@ func TestANewStateDirectoryHasWhatTheKernelsOverlayShowed(t *testing.T) {
 	for round := range 150 {
 		t.Run(fmt.Sprint(round), func(t *testing.T) { carried += compareWithKernel(t, rng) })
 	}
+	t.Logf("%d directories were carried", carried)
 	if carried < 100 {
 		t.Errorf("only %d directories were carried", carried)
 	}
