@@ -229,8 +229,7 @@ func (d starter) text(declared image.Declared) string {
 
 // scratchAdvice is a comment, since only an app's owner knows that a directory holds no data.
 func scratchAdvice(dirs []string) string {
-	return "# scratch: " + yamlList(dirs) + " # only if they hold no data: they are then not replicated, " +
-		"and hold up no read or new image"
+	return "# scratch: " + yamlList(dirs) + " # not replicated, so only if they hold no data"
 }
 
 // yamlText writes any text on one line, and quotes it only if need be.

@@ -11,7 +11,9 @@ import (
 
 // CheckApart returns an error if a state directory's path leads nowhere, or if links put one of a container's mounts
 // where it would hide files of a state directory. It allows the overlaps of the release before, which before gives.
-func CheckApart(view *volume.View, s spec.Spec, img *image.Image, before func() (spec.Spec, *image.Image, error)) error {
+func CheckApart(
+	view *volume.View, s spec.Spec, img *image.Image, before func() (spec.Spec, *image.Image, error),
+) error {
 	found, err := overlaps(view, s, img)
 	if err != nil || len(found) == 0 {
 		return err
