@@ -91,7 +91,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
 | [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |
 | [Readers for real apps](readers-for-real-apps.md) | What of an app that calls out, or opens SQLite for each request? |
-| [Readers that nobody vouches for](automatic-readers.md) | How can the reads of an unknown app be served nearby, and rightly? |
+| [Readers that nobody vouches for](automatic-readers.md) | Can the reads of an unknown app be served nearby, and rightly? |
 | [Pages from afar](pages-from-afar.md) | What makes an unknown app's pages fast with no reader, and no word from its tenant? |
 | [A good spec](a-good-spec.md) | What can `init` and `check` find out, and how fast are pages then? |
 | [Read index](read-index.md) | How can a copy answer a linearizable read, and when is that worth it? |

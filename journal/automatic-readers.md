@@ -1,5 +1,7 @@
 # Readers that nobody vouches for
 
+They were in 0.5.0, and [have been withdrawn](#why-they-were-withdrawn). The rest of this page describes them as they were.
+
 ## The problem
 
 With the spec that `init` wrote, MediaWiki and Directus had none of 425 reads served nearby. The fast setting, `readers: live`, needs the tenant's word about code that is not theirs.
@@ -10,7 +12,7 @@ For Directus that word was false: its reader went on serving a collection that h
 ## The design
 
 A reader that is started afresh on committed files is what the service would be after a failover, which the app must survive anyway. It can be wrong in two ways: it lacks the primary's memory, and it may change its own files.
-`replica/auto/agreement` has the rules by which its reply is used all the same, and [the manual](../docs/consistency.md#automatic-readers) says which of them check and which infer.
+`replica/auto/agreement` had the rules by which its reply was used all the same.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
@@ -87,3 +89,29 @@ With `snapshot`, a read that a nearer copy did not serve counts as the primary's
   To try: replay a real form at a reader that never made its token. If that succeeds, the app does not remember its tokens, and the reader's will do.
 
 Directus's image is not among the examples, since npm must compile parts of it. It was `directus@11.1.2` under Node 20 on SQLite, in `build/directus.tar`, with `directus bootstrap` and `directus start`.
+
+## Why they were withdrawn
+
+An independent test at 168e7f81 got [six kinds of wrong answer](bugs/automatic-readers-guessed.md) from them, with no fault. Each came from a guess: that two requests were alike, that two replies were, or that a reply was public.
+
+**The first plan was to keep only identity:** the exact URI and every header that `Vary` names, equal bytes, no reader that has changed a file, and no response that is owed to a later request.
+That cures those six. It was not built, since any such rule uses a past agreement in place of the primary's present reply, and these apps then still get a wrong answer:
+
+| App | What a copy has seen | What goes wrong |
+|---|---|---|
+| `GET /inbox` takes a message from a queue in memory, which a timer or a WebSocket fills. | Reader and primary both said "empty", byte for byte. No file and no version has changed since. | The reader says "empty" for ever. If a sample goes to the primary, it takes the message, and with no debt nobody gets it. |
+| `GET /bye` ends a login in memory, and responds with a plain 200. | Both gave this caller `/me`, and both gave it `/bye`, after an earlier login. | The copy serves `/bye` itself, so the logout never happens. If the primary serves it, at another site, the copy goes on serving `/me`. |
+| A page depends on a header that `Vary` does not name, and says `private`. | Both gave a guest the guests' page. | A user whose login is in memory gets it too. Keying on every header cures only this row. |
+
+Up to the wrong answer, each app makes the same system calls and the same replies as one for which the near answer is right. So no observation tells them apart.
+
+| Option | Verdict |
+|---|---|
+| Wait for the primary's reply to every read | It is right, and is `readers: none` with a container to spare. |
+| Use a reader only for replies whose headers let caches share them | It is right by HTTP's rules, and the gateway's cache does that already, with no container. |
+| Refuse specs that name `auto` | Services that run today could not be deployed or restored. |
+| **`auto` runs no readers** | Chosen. The routing digest still names it, so gateways and members agree during an upgrade. |
+
+**What it costs.** No copy serves a read under `auto`. A visitor who went round five private pages had 95 of 100 reads near in the old unit test, and now has none until the planner brings the primary.
+The gains in the table above are gone, of which DokuWiki's 4.7 to 6.2 times was the largest that still held. Nothing was timed again. Responses with a lifetime, and `static` routes, are as near as before.
+In return no copy runs a container, and the primary runs each read once.

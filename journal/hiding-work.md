@@ -57,7 +57,7 @@ At first any message from the app counted as the reply, so a broadcast, or the f
 Up to then both have made the same system calls, on the same files. A reader must answer for the first, or no write would ever reach one, and so it answers for the second.
 Only the primary can tell them apart, by running the read. To wait for still files, or to give up readers once the app has been seen to work unasked, would miss just this case. The latter would also take readers from every store that compacts in the background.
 So this is part of what a tenant vouches for with `readers`, and [the guarantees](../docs/guarantees.md#the-app-is-a-black-box) state it.
-Nobody vouches for `readers: auto`, however, and a bare server would hide that half. So it is a known issue too: `TestNoReaderIsShownHalfOfABackgroundJob`.
+A bare server would hide that half, however. So it is a known issue too: `TestNoReaderIsShownHalfOfABackgroundJob`.
 
 ### An attempt all the same
 

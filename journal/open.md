@@ -61,7 +61,6 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### Requests
 
 - **A reader can show half of background work:** `TestNoReaderIsShownHalfOfABackgroundJob`. [A bare server need not](stated-limits.md#what-stays-a-known-issue), and [no cut shows such work](hiding-work.md#what-remains). [One cure was built](hiding-work.md#an-attempt-all-the-same), and not kept.
-- **Under `readers: auto`, a `GET` that changes only memory can be noticed too late:** `TestAReadMayChangeTheAppsMemory`. [Two cures were built](bugs/automatic-readers-trusted-too-much.md#why-init-does-not-write-it), and neither was kept.
 - **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
@@ -273,7 +272,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ## Apps that get little from readers
 
 - **Where the primary stays far, a page from `init`'s spec [is no faster](pages-from-afar.md) than from a bare server.**
-- **`init` turns no readers on,** since [automatic ones cannot see what a read does to the app's memory](bugs/automatic-readers-trusted-too-much.md#why-init-does-not-write-it). A kind that served only public responses might be safe.
+- **`init` turns no readers on,** since [no reader can be proved right](automatic-readers.md#why-they-were-withdrawn) for an unknown app.
 - **Live readers of a SQLite app whose `-shm` file is not declared `disposable` answer few fresh reads,** if its `health` reads the database: 12 to 21% of those that followed a write, with 12 writers, against 96% when it is declared.
   The answers are right, and the primary gives the rest. No event says why.
 - **A store that rewrites itself at every start,** such as PostgreSQL, gets no readers.

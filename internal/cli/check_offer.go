@@ -29,7 +29,7 @@ func newOffer(file specFile, report *appcheck.Report) offer {
 		readers = file.Readers
 	}
 	if readers != spec.ReadersNone && valueOf(stated, "consistency") == nil {
-		o.add("consistency: session # each client sees its own writes at once, and those of others soon")
+		o.add("consistency: session # a client that returns its token sees its own writes")
 	}
 	// Readers that the spec has are taken away only if they have failed, and not for want of samples.
 	if readers != file.Readers && (report.Any(appcheck.Failed) || !report.Any(appcheck.Untested)) {

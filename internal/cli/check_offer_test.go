@@ -36,7 +36,7 @@ func TestWhatCheckWritesIntoASpec(t *testing.T) {
 	}{
 		"all": {
 			unrefuted, "reads: [GET /]\n",
-			static + "consistency: session # each client sees its own writes at once, and those of others soon\n" +
+			static + "consistency: session # a client that returns its token sees its own writes\n" +
 				"readers: snapshot\nkeep_alive: true\n",
 		},
 		"but live readers that were vouched for": {

@@ -31,16 +31,13 @@ image: %s
 # stop_grace: 10s # how long the app may take to save and exit
 `
 
-// readsText is in every draft that has a port for HTTP. Automatic readers save a far client a trip for each read
-// that it repeats. They are off because no comparison shows what a read does to the app's memory, and are for a tenant
-// who knows that it does nothing: see journal/automatic-readers.md.
+// readsText is in every draft that has a port for HTTP. It states no level, so reads are linearizable until
+// `check --write` adds one with the readers that gain by it.
 const readsText = `
-consistency: session # each client sees its own writes at once, and those of others soon
-# readers: auto # serves reads nearby; only if no GET changes the app's memory, as a logout may
+# Reads are linearizable: each shows every write that was acknowledged before it.
 # All other requests are writes, whose responses are saved at several sites.
 reads:
   - GET /
-  - {match: POST /graphql, graphql: queries}
 # writes: [GET /confirm/] # any GET whose changes must be saved, and made only once
 `
 

@@ -49,8 +49,8 @@ func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
 	file, err := readSpec("specs/shop.yaml")
 	testkit.Check(t, err)
 	isImages := file.Name == "my-shop" && file.Port == 8080 && file.State.String() == "/var/lib/shop"
-	isSafe := file.Readers == "none" && file.HasSessionReads()
-	if !isImages || file.Command != nil || len(file.Reads) != 2 || !isSafe {
+	isSafe := file.Readers == "none" && !file.HasWeakReads()
+	if !isImages || file.Command != nil || len(file.Reads) != 1 || !isSafe {
 		t.Errorf("the spec is:\n%s", file.text)
 	}
 	if ref := image.Resolve("specs", file.Image); ref != sh.path("My_Shop.tar") {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -123,12 +122,7 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 	for _, m := range status.Members {
 		rows = append(rows, []string{string(m.Node), string(m.Site), string(m.Role), yesOrNo(m.Voter), yesOrNo(m.Up), fmt.Sprint(m.Version), fmt.Sprint(m.Lag), remark(m)})
 	}
-	err := printTable(cmd, []string{"NODE", "SITE", "ROLE", "VOTER", "UP", "VERSION", "LAG", ""}, rows)
-	if routes := describeRoutes(status); err == nil && len(routes) > 0 {
-		head := [][]string{nil, {"ROUTE", "COPY", "NEAR", "FAR", "WHY NOT NEARER"}}
-		return printTable(cmd, nil, slices.Concat(head, routes))
-	}
-	return err
+	return printTable(cmd, []string{"NODE", "SITE", "ROLE", "VOTER", "UP", "VERSION", "LAG", ""}, rows)
 }
 
 // describeUse says what the service's containers use at each node that runs any.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -63,10 +62,6 @@ func describeReads(service status.Service) (lines []string) {
 		cause(atPrimary, "the spec asks for no `readers`, so the primary serves every route")
 		return append(lines, "`driftwell plan` says why it is not nearer, and `driftwell check` which readers may do")
 	}
-	if service.Readers == spec.ReadersAuto { // Each route has its own cause.
-		lines[0] = fmt.Sprintf("readers answered %d; the primary's app ran %d, samples included", byReaders, atPrimary)
-		atPrimary = 0
-	}
 	untried := atPrimary
 	if service.Readers == spec.ReadersSnapshot {
 		cause(linearizable, "they were linearizable, which needs `readers: live`")
@@ -80,34 +75,4 @@ func describeReads(service status.Service) (lines []string) {
 	}
 	cause(untried, "no reader was tried, since the primary was nearest or the nearer ones had just refused other reads")
 	return lines
-}
-
-// farCauses explains why a copy passes a read on under `readers: auto`.
-var farCauses = map[string]string{
-	"unproven":      "reader and primary had not yet agreed for that caller, or not since a write",
-	"differs":       "the reader's response differs: it has a token, or the app keeps it in memory",
-	"changes-files": "it changes a file",
-	"not-success":   "the response is no success",
-	"incomparable":  "the response is too large to compare",
-	"failed":        "the reader gave no response",
-}
-
-// describeRoutes returns a row for each route at each copy that has been sent its reads.
-func describeRoutes(service status.Service) (rows [][]string) {
-	for _, m := range service.Members {
-		for _, route := range m.Routes {
-			why := cmp.Or(farCauses[route.Why], route.Why)
-			if route.File != "" {
-				why = "it changes " + route.File
-			}
-			if route.Mismatches > 0 {
-				why += fmt.Sprintf("; %d samples differed", route.Mismatches)
-			}
-			rows = append(rows, []string{
-				printable(route.Name), string(m.Site), fmt.Sprint(route.Near), fmt.Sprint(route.Far),
-				printable(strings.TrimPrefix(why, "; ")),
-			})
-		}
-	}
-	return rows
 }

@@ -76,16 +76,16 @@ func suggestsLogin(name string) bool {
 	return slices.ContainsFunc(loginParts, func(part string) bool { return strings.Contains(name, part) })
 }
 
-// DescribesAttempt reports whether a field is for tracing or counting attempts, and so changes at a retry.
-func DescribesAttempt(name string) bool {
+// describesAttempt reports whether a field is for tracing or counting attempts, and so changes at a retry.
+func describesAttempt(name string) bool {
 	name = "-" + strings.ToLower(name) + "-"
 	hasWord := func(word string) bool { return strings.Contains(name, "-"+word+"-") }
 	return slices.ContainsFunc(attemptWords, hasWord) && !suggestsLogin(strings.ReplaceAll(name, "-client-", "-"))
 }
 
-// MayNameCaller reports whether an app could take a login from a field. It errs towards yes.
-func MayNameCaller(canonicalName string) bool {
-	return !describesMessage(canonicalName) && !DescribesAttempt(canonicalName)
+// mayNameCaller reports whether an app could take a login from a field. It errs towards yes.
+func mayNameCaller(canonicalName string) bool {
+	return !describesMessage(canonicalName) && !describesAttempt(canonicalName)
 }
 
 // A Caller sums up the fields by which an app could know who sent a write, besides those in the write's fingerprint.
@@ -123,7 +123,7 @@ func callerFields(header http.Header, counts func(name string) bool) (w wire.Wri
 	var names []string
 	for name := range header {
 		inFingerprint := name == "Authorization" || name == "Cookie" || name == "X-Api-Key"
-		if !inFingerprint && MayNameCaller(name) && counts(name) {
+		if !inFingerprint && mayNameCaller(name) && counts(name) {
 			names = append(names, name)
 		}
 	}

@@ -29,11 +29,6 @@ const (
 	InheritedKey Flag = "Driftwell-Inherited-Key"
 	// FromPublic is on a request whose client is not known to be the service's tenant. A private release refuses it.
 	FromPublic Flag = "Driftwell-From-Public"
-	// AsksIfCopyCanServe is on a read from far away, under `readers: auto`. Its answer has CopyCanServe if a copy
-	// could have given it. A copy's own answers have that, or else Relayed, if they came from the primary.
-	AsksIfCopyCanServe Flag = "Driftwell-Asks-If-Copy-Can-Serve"
-	CopyCanServe       Flag = "Driftwell-Copy-Can-Serve"
-	Relayed            Flag = "Driftwell-Relayed"
 	// NoStreams says that the primary had no stream open when the request arrived.
 	NoStreams Flag = "Driftwell-No-Streams"
 	// Download is on an answer whose stream is a file or the like. It goes to one client, for which the app may wait.

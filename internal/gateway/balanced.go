@@ -70,8 +70,6 @@ func (r *route) mayAnswer(node id.Node, c choice) bool {
 	switch {
 	case !r.peers.Alive(node):
 		return false
-	case c.copiesRelay && r.primaryWorks() && 2*r.peers.RTT(node) >= r.peers.RTT(r.primary):
-		return false // It would save the primary no work, and the client little time.
 	case c.lacksIndex():
 		return r.relay == "" // A relay passes on no question for an index.
 	default:
@@ -98,7 +96,7 @@ func (r *route) pickBalanced(c choice, primaryWorks bool) (t target, ok bool) {
 	}
 	s.Trip += c.allowance // A wait that the read has asked for is no sign of a slow member.
 	t.ticket = s.Send(s.now, s.usual)
-	if s.HasRival && !c.copiesRelay {
+	if s.HasRival {
 		t.hedgeAfter = t.ticket.HedgeAfter()
 	}
 	return t, true
@@ -138,7 +136,7 @@ func (r *route) ended(ctx context.Context, need consistency.Need, o outcome) {
 	defer r.mu.Unlock()
 	switch now := r.now(); {
 	case o.err == nil:
-		ticket.Answered(now, o.answer.Timing.Queue, o.answer.Timing.App, o.heldAtCopy())
+		ticket.Answered(now, o.answer.Timing.Queue, o.answer.Timing.App, o.answer.Timing.Commit)
 	case ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.DeadlineExceeded):
 		ticket.Abandoned(now)
 		return

@@ -152,3 +152,11 @@ func (v *clientRequest) fill(f filling, req *exchange.Request, a *exchange.Answe
 		}()
 	}
 }
+
+// coverTokenless gives a client that keeps no token every write that has passed this gateway, under `readers: auto`.
+// That setting is for apps whose scripts know nothing of Driftwell, and expect to read what they have just written.
+func (v *clientRequest) coverTokenless(req *exchange.Request, route spec.Route) {
+	if v.svc.Spec.Readers == spec.ReadersAuto && route.Level.HasSession() && v.session.token.Version == 0 {
+		req.Need.MinVersion = max(req.Need.MinVersion, id.Version(v.state.route.lastWrite.Load()))
+	}
+}

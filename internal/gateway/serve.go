@@ -194,7 +194,7 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 	for body := req.Body; ; req.Body = body {
 		d := v.newDelivery(req)
 		answer, p := v.runThroughCache(d)
-		v.seen.Write, v.seen.AnyCopy = req.Write, d.couldCopyServe(answer)
+		v.seen.Write, v.seen.AnyCopy = req.Write, d.couldCopyServe()
 		if answer != nil && !v.seen.AnyCopy {
 			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
 		}

@@ -19,7 +19,6 @@ const (
 	farNoReaders    = "no-readers"
 	farLinearizable = "linearizable"
 	farStream       = "stream"
-	farUnproved     = "unproved"
 	farNoCopy       = "no-nearer-copy"
 	farPassedOver   = "copy-passed-over"
 	// farRefused is followed by the copy's code.
@@ -46,15 +45,14 @@ type facts struct {
 	r    *http.Request
 	spec *spec.Spec
 	// delivery is nil if the request was refused at once, or served from the cache.
-	delivery  *delivery
-	took      time.Duration
-	timing    exchange.Timing
-	servedBy  id.Site
-	isRelayed bool
+	delivery *delivery
+	took     time.Duration
+	timing   exchange.Timing
+	servedBy id.Site
 }
 
 func (f *facts) noteAnswer(a *exchange.Answer, took time.Duration) {
-	f.took, f.timing, f.servedBy, f.isRelayed = took, a.Timing, a.ServedBy, exchange.Relayed.In(a.Header)
+	f.took, f.timing, f.servedBy = took, a.Timing, a.ServedBy
 }
 
 // setbacks is how a delivery's attempts have failed.
@@ -93,17 +91,15 @@ func (o Observation) Trace() Trace {
 		trace.Obstacle = string(d.setbacks.node) + ": " + string(d.setbacks.code)
 	}
 	if o.AppAnswered && t.servedBy != t.cfg.Site {
-		trace.WhyFar = d.whyFar(t.isRelayed)
+		trace.WhyFar = d.whyFar()
 	}
 	return trace
 }
 
-func (d *delivery) whyFar(isRelayed bool) string {
+func (d *delivery) whyFar() string {
 	switch {
 	case d.req.Write:
 		return farWrite
-	case isRelayed:
-		return farUnproved
 	case d.svc.Spec.ReaderKind() == spec.ReadersNone:
 		return farNoReaders
 	case d.endless || d.req.Subscribes():

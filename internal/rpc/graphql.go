@@ -26,16 +26,17 @@ func (call graphQLCall) isQuery() bool { return hasOnlyQueries(call.Query) }
 
 // hasOnlyQueries does not ask which of a document's operations is to run, since servers differ on that.
 func hasOnlyQueries(text string) bool {
-	// Some servers end a comment at these, and so may find an operation inside it.
-	const otherLineEnds = "\x00\v\f\u0085\u2028\u2029"
-	// Others do not end one at a lone carriage return.
-	hasLoneReturn := strings.Count(text, "\r") != strings.Count(text, "\r\n")
-	// Some end a block string at the first three of four quotes, and some at the last three.
-	hasVagueEnd := strings.Contains(text, `""""`)
-	if !utf8.ValidString(text) || strings.ContainsAny(text, otherLineEnds) || hasLoneReturn || hasVagueEnd {
+	if !utf8.ValidString(text) || mayHideMutation(text) {
 		return false
 	}
 	document, err := parser.ParseQueryWithTokenLimit(&ast.Source{Input: text}, maxTokens)
 	isOther := func(operation *ast.OperationDefinition) bool { return operation.Operation != ast.Query }
 	return err == nil && len(document.Operations) > 0 && !slices.ContainsFunc(document.Operations, isOther)
+}
+
+// mayHideMutation reports whether a server with another lexer could find a mutation. Servers differ on where a string or
+// a comment ends, so a document that has either must not have that keyword anywhere, nor an escape that could spell it.
+func mayHideMutation(text string) bool {
+	hasKeyword := strings.Contains(strings.ToLower(text), "mutation") || strings.Contains(text, `\u`)
+	return hasKeyword && strings.ContainsAny(text, `"#`)
 }

@@ -50,7 +50,7 @@ func (s Spec) RoutingDigest() string {
 	if s.Outbound { // The digest has never counted the readers of such a spec.
 		readers = ReadersNone
 	}
-	if s.HasAutoReaders() {
+	if s.Readers == ReadersAuto && !s.Stopped { // as nodes of 0.5.0 have it
 		readers = ReadersAuto
 	}
 	fmt.Fprintf(sum, "%q %q %d", s.Consistency, readers, s.Staleness)

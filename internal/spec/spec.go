@@ -156,7 +156,9 @@ const (
 	// ReadersNone is the default, since a reader answers wrongly for an app that is not as its tenant says. Readers answer near their
 	// clients: in one run on three continents, live ones answered all session reads on the client's continent, and snapshots 85.9%.
 	// Turn on the kind that `driftwell check` recommends. See journal/readers.md, "On three continents".
-	ReadersNone     Readers = "none"
+	ReadersNone Readers = "none"
+	// ReadersAuto leaves the choice to Driftwell, which can prove no reader right, and so runs none.
+	// See journal/automatic-readers.md.
 	ReadersAuto     Readers = "auto"
 	ReadersSnapshot Readers = "snapshot"
 	ReadersLive     Readers = "live"
@@ -272,11 +274,8 @@ func (s Spec) CheckSuccessor(next Spec, forced bool) error {
 
 // ReaderKind returns the kind of reader that is run, which may be less than the spec asks for.
 func (s Spec) ReaderKind() Readers {
-	if s.Stopped {
+	if !s.RunsReaders() {
 		return ReadersNone
-	}
-	if s.Readers == ReadersAuto {
-		return ReadersSnapshot
 	}
 	if s.Readers == ReadersLive && s.mayCacheInScratch() {
 		return ReadersSnapshot // What a live reader kept there would be a cache that no write reaches.
@@ -285,19 +284,22 @@ func (s Spec) ReaderKind() Readers {
 }
 
 // RunsReaders reports whether [Spec.ReaderKind] is any. Every read asks, so it does not copy the spec.
-func (s *Spec) RunsReaders() bool { return !s.Stopped && s.Readers != ReadersNone }
-
-// HasAutoReaders reports whether readers' answers must be compared with the primary's before any is used.
-func (s Spec) HasAutoReaders() bool { return s.Readers == ReadersAuto && !s.Stopped }
+func (s *Spec) RunsReaders() bool {
+	return !s.Stopped && s.Readers != ReadersNone && s.Readers != ReadersAuto
+}
 
 // CanUsePartialCopies reports whether a reader on a copy that lacks some blocks could answer reads.
-func (s Spec) CanUsePartialCopies() bool { return s.ReaderKind() != ReadersNone && !s.HasAutoReaders() }
+func (s Spec) CanUsePartialCopies() bool { return s.RunsReaders() }
 
 // WatchesLocks reports whether the app's file locks hide its work from readers, even if snapshots stand in for those.
 func (s Spec) WatchesLocks() bool { return s.Readers == ReadersLive && !s.Stopped }
 
 // ReadersNotice says why ReaderKind is not what the spec asks for, or is empty.
 func (s Spec) ReadersNotice() string {
+	if s.Readers == ReadersAuto {
+		return "With `readers: auto` no copy serves reads, since Driftwell cannot prove that its responses would be right. " +
+			"`driftwell check` says which readers you could vouch for."
+	}
 	if s.Readers != ReadersLive || s.ReaderKind() != ReadersSnapshot {
 		return ""
 	}

@@ -844,6 +844,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The gateway refused requests with no overload](the-window-refused-with-no-overload.md)
 - [A neighbour's files froze an idle app](a-neighbours-files-froze-an-idle-app.md)
 - [Automatic readers trusted too much](automatic-readers-trusted-too-much.md)
+- [Automatic readers guessed, and gave one user another's response](automatic-readers-guessed.md)
+- [The spec that `init` wrote hid a client's own write](inits-spec-hid-a-clients-own-write.md)
+- [A mutation hid in a block string](a-mutation-hid-in-a-block-string.md)
 - [A stranger chose a browser's requests](a-stranger-chose-a-browsers-requests.md)
 - [A cache trusted the catalog, and crowded its neighbours](a-cache-trusted-the-catalog-and-crowded-its-neighbours.md)
 - [The record of requests filled a full disk, and called moves failovers](the-record-of-requests-filled-a-full-disk.md)

@@ -21,7 +21,7 @@ var sourceRules = []struct {
 	{
 		[]string{
 			"replica/lifecycle/*", "replica/reconcile/survey", "replica/follow/*", "replica/primary/*/*", "consensus/group/*",
-			"control/mover/*", "control/placement/*", "control/limp/*", "replica/auto/agreement/*",
+			"control/mover/*", "control/placement/*", "control/limp/*",
 			"control/capacity/*", "setup/plan/*",
 		},
 		"what the simulations run must have no clock or goroutine of its own",

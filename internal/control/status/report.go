@@ -44,7 +44,6 @@ type MemberStats struct {
 	DeltaFallbacks uint64 `json:"delta_fallbacks"`
 	// Reader counts from when the copy was opened.
 	Reader ReaderStats `json:"reader,omitzero"`
-	Routes []Route     `json:"routes,omitempty"`
 	// ReadsAtPrimary and LinearizableAtPrimary are as in [MemberStatus].
 	ReadsAtPrimary        uint64 `json:"reads_at_primary,omitempty"`
 	LinearizableAtPrimary uint64 `json:"linearizable_at_primary,omitempty"`

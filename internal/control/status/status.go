@@ -122,8 +122,6 @@ type MemberStatus struct {
 	ReadsAtPrimary        uint64   `json:"reads_at_primary,omitempty"`
 	LinearizableAtPrimary uint64   `json:"linearizable_at_primary,omitempty"`
 	AppTimes              AppTimes `json:"app_times,omitzero"`
-	// Routes has the busiest that it has been sent reads for, under `readers: auto`.
-	Routes []Route `json:"routes,omitempty"`
 	// App is what the service's containers use at its node.
 	App usage.App `json:"app,omitzero"`
 }
@@ -161,9 +159,6 @@ func (c *Reports) Status() Service {
 		Connections: best.Connections,
 		Warnings:    best.Warnings, Readers: c.Record.Spec.ReaderKind(),
 		Archive: best.Archive, Stopped: best.Stopped,
-	}
-	if c.Record.Spec.HasAutoReaders() {
-		status.Readers = spec.ReadersAuto
 	}
 	for _, sidecar := range c.Record.Spec.Sidecars {
 		status.Sidecars = append(status.Sidecars, sidecar.Name)
@@ -261,7 +256,7 @@ func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberS
 		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
 		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals, Overload: r.Overload,
 		ReadsAtPrimary: r.ReadsAtPrimary, LinearizableAtPrimary: r.LinearizableAtPrimary, AppTimes: r.AppTimes,
-		App: r.App, Routes: r.Routes, CacheBytes: r.CacheBytes,
+		App: r.App, CacheBytes: r.CacheBytes,
 	}
 	if m.Node == c.Best && r.Role == RolePrimary {
 		status.Role = RolePrimary

@@ -60,9 +60,6 @@ func (m *Member) Report() (r status.Report) {
 	if v.state == lifecycle.Leading {
 		m.describeLead(v, &r)
 	}
-	if v.hasAutoReaders() {
-		describeRoutes(v.store, &r)
-	}
 	return r
 }
 

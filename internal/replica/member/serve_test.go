@@ -39,10 +39,10 @@ func TestAPartialCopyAnswersOnlyWhatItsOwnReleaseAllows(t *testing.T) {
 		routedBy id.Release
 		answers  bool
 	}{
-		"snapshot readers":             {spec.Spec{Readers: spec.ReadersSnapshot}, 2, true},
-		"readers that need comparing":  {spec.Spec{Readers: spec.ReadersAuto}, 2, false},
-		"a private release":            {spec.Spec{Readers: spec.ReadersSnapshot, Private: true}, 2, false},
-		"a release that is on its way": {spec.Spec{Readers: spec.ReadersSnapshot}, 3, false},
+		"snapshot readers":              {spec.Spec{Readers: spec.ReadersSnapshot}, 2, true},
+		"`auto`, which runs no readers": {spec.Spec{Readers: spec.ReadersAuto}, 2, false},
+		"a private release":             {spec.Spec{Readers: spec.ReadersSnapshot, Private: true}, 2, false},
+		"a release that is on its way":  {spec.Spec{Readers: spec.ReadersSnapshot}, 3, false},
 	} {
 		var releases store.Releases
 		releases.Current.Number, releases.Current.Spec = 2, c.declared

@@ -16,7 +16,6 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/layers"
-	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 const (
@@ -49,11 +48,6 @@ type instance struct {
 	at    *point        // whose view is not this instance's to use
 	moved time.Time     // when it came there
 	taken locks.History // the primary's write locks from at to the newest point
-
-	// base is the view of a snapshot's mount, and resemblance how the newest point differs from that.
-	base        *volume.View
-	baseVersion id.Version
-	resemblance volume.Resemblance
 
 	reads   map[*read]struct{}
 	used    bool      // it has been given a read
@@ -128,7 +122,6 @@ func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 		return nil
 	}
 	in := r.newInstance(now, needed)
-	in.base, in.baseVersion = view, r.newest.version
 	dir, held := filepath.Join(r.cfg.Dir, strconv.Itoa(r.created)), r.newest.held
 	r.goroutines.Go(func() {
 		in.mount, err = r.newMount(in, dir, view)

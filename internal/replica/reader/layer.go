@@ -20,9 +20,6 @@ const maxRewrittenBytes = 1 << 20
 
 // tamperings returns an error if the app has changed a file that it may not, since its start.
 func (in *instance) tamperings() error {
-	if in.launcher.Spec.HasAutoReaders() {
-		return errUnjudged
-	}
 	if err := judge(in.mount.Tamperings()); err != nil {
 		return err
 	}
@@ -77,9 +74,6 @@ func (in *instance) fileOf(change container.Change) layers.File {
 // each start, so a file of a layer has not changed if it has the primary's bytes.
 func (r *Reader) settle(in *instance) error {
 	changes, err := in.mount.Settle()
-	if in.launcher.Spec.HasAutoReaders() {
-		return err
-	}
 	if err != nil || !in.launcher.Spec.Layered {
 		return judge(changes, err)
 	}

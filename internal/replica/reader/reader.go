@@ -37,8 +37,6 @@
 //  7. It is replaced if anything that it has looked at outside `state` changes, or if it keeps a temporary file
 //     there (layer.go).
 //
-// Under `readers: auto` a snapshot reader may change its files, and package auto judges each answer (trial.go).
-//
 // Containers start when reads arrive and stop when they cease. A Reader owns
 // one goroutine, the supervisor, that decides all of this, one for each mount, and
 // a brief one for each event. [Freshness] has one while it asks the primary.
@@ -137,9 +135,6 @@ type Reader struct {
 	lockout   lockout
 	avoided   avoidedRoutes
 	suspected uint64 // a route
-	// These two are for `readers: auto` (trial.go).
-	writes     Writes
-	chaseUntil time.Time
 
 	current, starting *instance // either may be nil
 	spare             *instance // see [Reader.ExpectNewPrimary]; mostly nil
@@ -209,12 +204,10 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 		r.withhold(version)
 		return
 	}
-	r.noteWrites(version, view)
 	// The supervisor has already set a time for the next move, and no read needs an earlier one.
 	isPlanned := r.current.advances() && r.newest != nil && r.current.at != r.newest && r.spare == nil
 	isWanted := r.demand.open || len(r.waiters) > 0
 	r.setNewest(&point{view: view, version: version, held: held})
-	r.keepUp()
 	for _, in := range []*instance{r.current, r.starting} {
 		if in != nil {
 			in.taken.Merge(r.unshown)
@@ -229,7 +222,6 @@ func (r *Reader) show(version id.Version, held []locks.Lock) {
 
 // withhold notes a version that readers must not see.
 func (r *Reader) withhold(version id.Version) {
-	r.noteWrites(version, nil)
 	switch p := r.newest; {
 	case p == nil || p.version == version:
 	case p.superseded.IsZero():

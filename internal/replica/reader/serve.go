@@ -144,7 +144,7 @@ func (r *Reader) enqueue(now time.Time, req *exchange.Request, atLeast id.Versio
 	}
 	r.lastRead = now
 	if in := r.current; in.admits(atLeast) {
-		if !in.advances() && !r.demand.open && r.outdated(in) && now.Sub(in.moved) > r.refreshAfter(in) {
+		if !in.advances() && !r.demand.open && r.outdated(in) && now.Sub(in.moved) > snapshotRefresh {
 			r.demand.add(in.at.version + 1)
 			r.wakeSupervisor()
 		}

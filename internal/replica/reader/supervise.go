@@ -67,7 +67,7 @@ func (r *Reader) stopIfIdle(now time.Time) (next time.Time) {
 		return never
 	}
 	timeout := idleTimeout
-	if !in.advances() && r.outdated(in) && !in.launcher.Spec.HasAutoReaders() {
+	if !in.advances() && r.outdated(in) {
 		timeout = outdatedIdleTimeout
 	}
 	// A slow start must not use up the time.
@@ -106,9 +106,6 @@ func (r *Reader) startIfDue(now time.Time) (next time.Time) {
 		due = now
 	} else if !waiting && due.Before(r.schedule.unusedUntil) {
 		due = r.schedule.unusedUntil
-	}
-	if soonest := r.mayYetKeepUp(); due.Before(soonest) {
-		due = soonest
 	}
 	switch {
 	case !wanted || r.starting != nil || r.alive >= maxContainers && r.spare == nil:

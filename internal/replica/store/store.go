@@ -32,7 +32,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/auto"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/primary"
@@ -81,7 +80,6 @@ type Store struct {
 	Volume  *volume.Volume
 	Encoder *patch.Encoder
 	Reader  *reader.Reader
-	Auto    *auto.Server
 	Standby *standby.Keeper
 	// ReadsAtPrimary counts the reads that primaries have answered on this copy, for comparison with the Reader's.
 	ReadsAtPrimary struct{ Linearizable, Other atomic.Uint64 }
@@ -143,7 +141,6 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 			WriteLog: machine.WriteLog, AlwaysLog: machine.AlwaysLog,
 		}),
 	}
-	s.Auto = auto.New(s.Reader)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	// Any full copy may be the next primary, which must not start with a cold index.
 	if !v.IsPartial() {
@@ -174,7 +171,6 @@ func (s *Store) Close(checkpoint bool) (err error) {
 	}
 	s.Standby.Close()
 	s.Reader.Close()
-	s.Auto.Close()
 	s.follower.Reset()
 	s.Encoder.Close()
 	return errors.Join(err, s.Volume.Close())

@@ -25,7 +25,7 @@ var (
 	Jobs      = declare("jobs", 16<<20)
 	Alarm     = declare("alarm", 64<<10) // which only a volume of 0.4.0 has
 	Leftovers = declare("leftovers", 64<<10)
-	Logout    = declare("logout", 64<<10) // which only `readers: auto` writes
+	Logout    = declare("logout", 64<<10) // which only a volume of 0.5.0 has
 	SlowStart = declare("slow-start", 64<<10)
 
 	// DeployJobs says what has been done to the app's data, and so goes wherever that does.

@@ -31,7 +31,6 @@ func routes(s *store) http.Handler {
 	mux.HandleFunc("GET /order", s.serveWrite)
 	mux.HandleFunc("POST /graphql", s.serveEnvelope)
 	mux.HandleFunc("POST /rpc", s.serveEnvelope)
-	mux.HandleFunc("/login", serveLogin)
 	mux.HandleFunc("POST /headers", func(w http.ResponseWriter, r *http.Request) { _ = r.Header.Write(w) })
 	mux.HandleFunc("GET /cacheable", s.serveCacheable)
 	mux.HandleFunc("GET /release", s.serveRelease)

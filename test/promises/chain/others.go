@@ -28,9 +28,6 @@ const Outside = "203.0.113.2"
 // MigrationsFile is in the state, and has a line for each run of a deploy's job.
 const MigrationsFile = "migrations"
 
-// Guest is what the app calls a caller whose login it does not have in memory.
-const Guest = "guest"
-
 // Place names a history in one word.
 func Place(length int, hash string) string { return fmt.Sprint(length, "/", hash) }
 

@@ -170,15 +170,6 @@ func (c *Client) ReadPath(level, path string) *record.Attempt {
 	return c.Do(a, c.Request(a, "GET", path, nil))
 }
 
-// ReadAlike is Read for `readers: auto`, which takes a request that names its attempt for a new caller's.
-func (c *Client) ReadAlike(level string) *record.Attempt {
-	a := c.Begin(record.Read)
-	a.Level = level
-	req := c.Request(a, "GET", "/read/"+level, nil)
-	req.Header.Del(chain.HeaderAttempt)
-	return c.Do(a, req)
-}
-
 // Ask makes a request that neither shows the log nor adds to it.
 func (c *Client) Ask(method, path string, body []byte) *record.Attempt {
 	a := c.Begin(record.Other)

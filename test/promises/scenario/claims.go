@@ -105,12 +105,7 @@ func (s *Stage) ReadersAnswer() {
 func (s *Stage) askReaders() error {
 	err := errors.New("there is no backup")
 	for _, node := range s.Members().Voters("backup") {
-		c := s.NewClient(node)
-		read := c.Read
-		if s.Service.Readers == "auto" {
-			read = c.ReadAlike
-		}
-		a := read(record.Eventual)
+		a := s.NewClient(node).Read(record.Eventual)
 		if a.View != nil && a.ServedBy != a.Primary {
 			return nil
 		}

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -18,7 +17,6 @@ import (
 )
 
 var (
-	loginIsSeen = Promise{"under readers: auto, a client is shown its own login, and no other's", 301}
 	cacheServes = Promise{"a site that is too small for a copy serves reads from a cache", 303}
 
 	allLevels = []string{record.Linearizable, record.Session, record.Session, record.Bounded, record.Eventual}
@@ -27,7 +25,6 @@ var (
 // readingScenarios are about which copy serves a read, and which state it is shown.
 func readingScenarios() []Scenario {
 	live := Service{F: 1, Level: record.Session, Readers: "live", Locks: true}
-	auto := Service{F: 1, Level: record.Session, Readers: "auto", Env: map[string]string{"CACHE": "1"}}
 	posted, cached := live, live
 	posted.MoreReads = []any{
 		map[string]any{"match": "POST /graphql", "graphql": "queries"},
@@ -46,8 +43,6 @@ func readingScenarios() []Scenario {
 	}
 	return []Scenario{
 		prompt("live"), prompt("snapshot"),
-		{Name: "storm-auto", Nodes: 4, Service: auto, Play: stormOfAutomaticReaders,
-			About: "every fault under readers: auto, with an app that has a cache and its logins in memory"},
 		{Name: "storm-post", Nodes: 4, Service: posted, Play: stormOfPosts,
 			About: "every fault, with reads by GraphQL and JSON-RPC, and writes that look like them"},
 		{Name: "cache-copy", Nodes: 4, Service: cached, Topology: map[string]any{"sites": sites}, Play: cacheCopy,
@@ -85,67 +80,13 @@ func stormOfPromptCuts(s *Stage) {
 	s.Meets(unquiet > 0, "a commit that did not wait for the running writes")
 }
 
-// stormOfAutomaticReaders writes in bursts, since a copy can agree with the primary only while the log rests.
-func stormOfAutomaticReaders(s *Stage) {
-	isBurst := func() bool { return s.recorder.Now()%(3*time.Second) < 500*ms }
-	visit := func(_ context.Context, c *load.Client) {
-		if isBurst() {
-			c.Write(c.NewRequest(chain.Order{PauseMillis: mathrand.N(10)}))
-		}
-		c.ReadAlike(pick(allLevels))
-	}
-	for _, node := range s.Names() {
-		s.Play(2, 40*ms, visit, node)
-		s.Play(2, 40*ms, func(_ context.Context, c *load.Client) { c.ReadAlike(pick(allLevels)) }, node)
-	}
-	s.Play(6, 30*ms, visit)
-	var nearGuests atomic.Int64
-	s.Play(6, 50*ms, func(ctx context.Context, c *load.Client) { nearGuests.Add(s.logIn(ctx, c)) })
-	s.Storm(func() { s.Wait(2 * time.Second) })
-	near := s.countReads(isAtCopy)
-	s.Logf("copies served %d reads of the log, and %d of guests", near, nearGuests.Load())
-	s.Meets(near > 100 && nearGuests.Load() > 0, "reads that copies served without the primary")
-}
-
-// logIn visits as a guest, logs in, and visits again. It returns how many of the first visits a copy has served.
-func (s *Stage) logIn(ctx context.Context, c *load.Client) (near int64) {
-	login := "Bearer " + rand.Text()
-	ask := func(method string) *record.Attempt {
-		a := c.Begin(record.Other)
-		req := c.Request(a, method, "/login", nil)
-		req.Header.Del(chain.HeaderAttempt)
-		req.Header.Set("Authorization", login)
-		if c.Do(a, req).FromApp() && a.Body != chain.Guest && a.Body != login {
-			s.Claim(loginIsSeen, false, "(%v) was shown %q", a, a.Body)
-		}
-		return a
-	}
-	const visits = 12
-	for i := 0; i < visits && ctx.Err() == nil; i++ {
-		if isAtCopy(ask("GET")) {
-			near++
-		}
-		time.Sleep(20 * ms)
-	}
-	if !ask("PUT").FromApp() {
-		return near
-	}
-	for i := 0; i < visits && ctx.Err() == nil; i++ {
-		// A restart ends the login for good, so the primary has the last word.
-		if a := ask("GET"); a.FromApp() {
-			s.Claim(loginIsSeen, a.Body == login || ask("POST").Body != login, "(%v) was shown %q", a, a.Body)
-		}
-	}
-	return near
-}
-
 // A posted is a route, and a body for it.
 type posted struct{ path, body string }
 
 var (
 	postedReads = []posted{
 		{"/graphql", `{"query": "{ view }"}`},
-		{"/graphql", `[{"query": "query mutation { view(a: \"mutation { add }\") }"}, {"query": "{ view } # mutation"}]`},
+		{"/graphql", `[{"query": "query mutation { view }"}, {"query": "{ view(a: \"{ add }\") } # query"}]`},
 		{"/rpc", `{"jsonrpc": "2.0", "id": 1, "method": "view"}`},
 		{"/rpc", `[{"jsonrpc": "2.0", "id": 1, "method": "view"}, {"jsonrpc": "2.0", "id": 2, "method": "view"}]`},
 	}
