@@ -912,3 +912,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A changed secret did not reach the app](a-changed-secret-did-not-reach-the-app.md)
 - [One container's finds excused another](one-containers-finds-excused-another.md)
 - [`check` called a file of data disposable](check-called-data-disposable.md)
+- [An upload that was damaged in the spool was acknowledged](a-damaged-upload-was-acknowledged.md)
