@@ -85,7 +85,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 ### Nodes and apps
 
-- **A voter that is restored with its memory can lose a write, if nobody within reach knows of its later self:** `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing`. [Two cures were built, and neither was kept](restored-memory.md).
+- **A voter that is restored with its memory can lose a write, if nobody within reach knows of its later self:** `TestAVoterWhoseMemoryIsRestoredUnseenLosesNothing`. [Boot clocks now expose most restores](restored-memory.md#kept-compare-boot-clocks). To try for the rest: have peers keep their count of pongs on disk.
 - **A reboot needs every holder of its proof:** `TestARebootOutlivesTheLossOfItsProofsHolder`. [Any cure lets an old disk vote](bugs/a-clean-restart-needed-its-one-holder.md), as does one for [a node that is cut off as it stops](bugs/a-clean-restart-left-no-proof.md#what-remains).
 - **A write that hangs costs a service its live readers until the app next starts,** as one whose connection the app drops does. If the app never lets go of it, readers are shown nothing for five minutes, and then the app is restarted.
 - **A reaper that the app kills leaves its command to process 1:** `TestNothingOfACommandWhoseReaperIsKilledPassesToTheFirstProcess`. The kernel gives orphans only to a process of their own pid namespace,

@@ -25,6 +25,20 @@ One restored disk could then leave a copy to purge for each service that had mov
 **What it costs.** By its encoding, about 10 bytes in a configuration for each member, and 20 for each node that has left. On a machine that does not trust its memory, a former voter's old disk is quarantined until `purge`, where it was erased.
 Case 2 remains under a false `--trust-memory`, for members that left before `upgrade finish`, and after 32 other nodes have left.
 
+## Kept: compare boot clocks
+
+The two designs below failed because a broken session is no evidence: a pause and a partition break one too. A boot clock is evidence. A restore puts this machine's back, and the peers' run on.
+So each session begins by asking for the peer's boot clock, in the unused half of an answer that was there already, and asks again every ten seconds. A node that does not trust its memory ends its process, before it has sent a message,
+if a peer's clock has gained more than 2 s and a tenth of the time since the last answer (`peer/slip.go`). It compares from before the earlier question to after the later answer, so no delay can set it off. The tenth allows for chrony's fastest slew.
+
+That covers case 1 whenever c's machine has not rebooted since the snapshot, even if its process has restarted or it never heard b's later self. A signal or a partition moves no boot clock, so P47 holds as before.
+
+- **Left:** a hypervisor that sets the clock forward after a restore; peers that have all rebooted; and a partition after the restore that lasts ten times as long as the restore undid, which uses up the allowance.
+- **Cost:** on a guest with no generation ID and no `--trust-memory`, a hypervisor's pause that stops the clock for about 3 s counts as a power cut. So does a peer that is restored to a later snapshot than the one it was running, for those who hear it.
+- **Rejected on paper:** to number pongs by the boot clock. That needs no question, but the reading would come a beat after the session had opened, and says nothing of which boot it is from.
+
+`TestABootClockThatSlipsAgainstARestartedPeersEndsTheProcess` shows it with clocks that the test moves. No real machine was restored.
+
 ## Not kept: distrust a node that loses most of its peers at once
 
 A restore breaks a node's sessions. So we built two designs that act when a node that does not trust its memory loses most of its sessions within 1.5 s. Both are in the history, up to e046bd65, "group: take back both trials for a node that loses most peers at once".

@@ -56,7 +56,7 @@ type nodeFlags struct {
 // crashAfterRestore ends a node that has forgotten what it did after a snapshot. A clean stop would vouch for
 // its disk, and so would its memos (I8). If it could not erase those, it exits so that systemd leaves it down.
 func crashAfterRestore(stderr io.Writer, erasing error) {
-	const restored = "this machine was restored with its memory, so "
+	const restored = "this machine was restored with its memory, or its clock has stood still, so "
 	if erasing != nil {
 		crash(stderr, exitUsage, fmt.Sprintf("%sit must be rebooted: %v", restored, erasing))
 	}

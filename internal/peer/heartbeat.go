@@ -45,7 +45,9 @@ type heartbeats struct {
 	session *session
 	conn    net.Conn
 	start   time.Time
-	asked   bool // the [question] has gone with the first ping
+	// askedAt is when the last [question] went, on the boot clock. The first goes with the first ping.
+	askedAt      atomic.Int64
+	awaitsAnswer atomic.Bool
 	// beatsLeft is how many more beats may pass without a pong. It counts beats
 	// and not time because a ticker drops those that nobody was there for: when
 	// this process is paused or starved, its peers do not get the blame.
@@ -164,13 +166,33 @@ func (p *heartbeats) ping() (sent time.Duration, err error) {
 		ping |= hearingBit
 	}
 	out := make([]byte, 0, 2*pingBytes)
-	if !p.asked {
-		p.asked, out = true, binary.BigEndian.AppendUint64(out, question(p.session.remote.mesh.boot))
+	if m := p.session.remote.mesh; p.isDueToAsk(m) {
+		p.askedAt.Store(int64(m.bootClock()))
+		p.awaitsAnswer.Store(true)
+		out = binary.BigEndian.AppendUint64(out, question(m.boot))
 	}
 	if _, err := p.conn.Write(binary.BigEndian.AppendUint64(out, ping)); err != nil {
 		return sent, fmt.Errorf("heartbeats: %w", err)
 	}
 	return sent, nil
+}
+
+func (p *heartbeats) isDueToAsk(m *Mesh) bool {
+	last := time.Duration(p.askedAt.Load())
+	return last == 0 || m.distrustsMemory && !p.awaitsAnswer.Load() && m.bootClock()-last >= askEvery
+}
+
+// takeAnswer opens the session to messages, unless the answer ends it.
+func (p *heartbeats) takeAnswer(answer []byte) error {
+	highestPong, clock := binary.BigEndian.Uint64(answer), reading(binary.BigEndian.Uint64(answer[pingBytes:]))
+	if err := p.session.remote.checkAnswer(highestPong, clock, time.Duration(p.askedAt.Load())); err != nil {
+		return err
+	}
+	p.awaitsAnswer.Store(false)
+	if !notify.Closed(p.session.answered) {
+		close(p.session.answered)
+	}
+	return nil
 }
 
 func (p *heartbeats) hasAnswered(sent time.Duration) bool {
@@ -181,17 +203,16 @@ func (p *heartbeats) hear() error {
 	var samples [rttSamples]time.Duration
 	var boot uint64
 	pong := make([]byte, pongBytes)
-	for n := -1; ; n++ {
+	for n := 0; ; {
 		if got, err := io.ReadFull(p.conn, pong); string(pong[:got]) == withdrawnNotice {
 			return errWithdrawn
 		} else if err != nil {
 			return err
 		}
-		if n < 0 {
-			if err := p.session.remote.checkAnswer(binary.BigEndian.Uint64(pong)); err != nil {
+		if binary.BigEndian.Uint64(pong)&questionBit != 0 {
+			if err := p.takeAnswer(pong); err != nil {
 				return err
 			}
-			close(p.session.answered)
 			continue
 		}
 		sent := time.Duration(binary.BigEndian.Uint64(pong) &^ hearingBit)
@@ -214,6 +235,7 @@ func (p *heartbeats) hear() error {
 			p.session.remote.notePong(binary.BigEndian.Uint64(pong[pingBytes:]))
 		}
 		p.rise(boot)
+		n++
 	}
 }
 
@@ -244,7 +266,7 @@ func (p *heartbeats) noteSilence(of string, last *atomic.Int64, expected time.Du
 // answerHeartbeats returns when conn fails. The node that dialled it is the one
 // to care why.
 func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
-	pong := binary.BigEndian.AppendUint64(make([]byte, pingBytes), m.boot)
+	pong := make([]byte, pongBytes)
 	err := conn.SetDeadline(time.Time{}) // the handshake's
 	m.endLingering(from)
 	for sender, toldBoot := m.server.sender(from), false; err == nil; {
@@ -262,9 +284,11 @@ func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
 		switch {
 		case ping&questionBit != 0:
 			binary.BigEndian.PutUint64(pong, m.answerQuestion(from, ping))
+			binary.BigEndian.PutUint64(pong[pingBytes:], uint64(readingOf(m.machineBoot, m.bootClock())))
 		case toldBoot:
 			binary.BigEndian.PutUint64(pong[pingBytes:], sender.pongs.Add(1))
 		default:
+			binary.BigEndian.PutUint64(pong[pingBytes:], m.boot)
 			toldBoot = true
 		}
 		_, err = conn.Write(pong)

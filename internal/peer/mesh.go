@@ -37,6 +37,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
@@ -65,6 +66,10 @@ type Config struct {
 	Starting bool
 	// Rewound, if set, is called when a peer shows that this process has been restored with its memory. It should end the process.
 	Rewound func()
+	// DistrustsMemory has that called too if this machine's boot clock slips against a peer's (slip.go).
+	DistrustsMemory bool
+	// BootClock defaults to [bootclock.Now]. It is never zero.
+	BootClock func() time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Network defaults to TCP.
@@ -90,6 +95,10 @@ type Mesh struct {
 	gate        *version.Gate
 	rewound     func()
 	invitations invitations
+
+	distrustsMemory bool
+	bootClock       func() time.Duration
+	machineBoot     uint64
 
 	started   time.Time
 	presence  atomic.Pointer[presence]
@@ -125,6 +134,11 @@ func New(cfg Config) (*Mesh, error) {
 		network:     cmp.Or[Network](cfg.Network, tcpNetwork{}),
 		downAfter:   cmp.Or(cfg.DownAfter, 600*time.Millisecond),
 		log:         cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+
+		distrustsMemory: cfg.DistrustsMemory, bootClock: cfg.BootClock, machineBoot: bootclock.ID(),
+	}
+	if m.bootClock == nil {
+		m.bootClock = bootclock.Now
 	}
 	if cfg.SourceIP != "" {
 		ip := net.ParseIP(cfg.SourceIP)

@@ -89,6 +89,7 @@ func (s *session) sendMessages() error {
 type sender struct {
 	// receiving is set while a frame has begun to arrive.
 	receiving atomic.Bool
+	clock     clockWitness
 	// pongs is the number of the last pong that this process gave the node.
 	pongs atomic.Uint64
 	// pingedAt is when its last ping came, on the mesh's clock.

@@ -6,6 +6,7 @@ package peer
 
 import (
 	"errors"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -16,7 +17,7 @@ const (
 	answerBits  = hearingBit | questionBit
 )
 
-var errRewound = errors.New("it has heard what this process has yet to say, so this machine was restored with its memory")
+var errRewound = errors.New("it shows that this machine was restored with its memory, or that its clock has stood still")
 
 func question(boot uint64) uint64 { return questionBit | boot>>2 }
 
@@ -27,9 +28,12 @@ func (m *Mesh) answerQuestion(from id.Node, asked uint64) uint64 {
 	return answerBits
 }
 
-// checkAnswer takes the reply to the question.
-func (r *remote) checkAnswer(reply uint64) error {
-	if reply&^answerBits <= r.mesh.server.sender(r.node).pongs.Load() {
+// checkAnswer takes the two halves of the reply to a question, which was asked at a time on the boot clock.
+func (r *remote) checkAnswer(highestPong uint64, clock reading, askedAt time.Duration) error {
+	m, peer := r.mesh, r.mesh.server.sender(r.node)
+	hasForgotten := highestPong&^answerBits > peer.pongs.Load()
+	hasSlipped := m.distrustsMemory && peer.clock.showsSlip(clock, askedAt, m.bootClock())
+	if !hasForgotten && !hasSlipped {
 		return nil
 	}
 	if r.mesh.rewound != nil {

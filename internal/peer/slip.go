@@ -1,0 +1,57 @@
+package peer
+
+// A peer that has restarted, or was out of reach, has not heard this process's later self. But its boot clock has run
+// on, while a restore has put this machine's back. So the answer to each [question] has that clock, and a node whose
+// memory may go back unannounced compares how far the two have moved since the last answer.
+//
+// A partition, a signal or a step of the wall clock moves neither. A hypervisor that stops this machine's clock looks
+// the same as a restore, and one that sets it forward after a restore hides that.
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// askEvery keeps the time between two answers short, and with it the allowance for drift.
+	askEvery = 10 * time.Second
+	// A peer's clock may gain leastSlip, and a tenth of the time besides, since a time server may be slewing one.
+	leastSlip, driftDivisor = 2 * time.Second, 10
+	// clockUnit makes 32 bits last for 17 years.
+	clockUnit = time.Second / 8
+)
+
+// A reading is of a peer's boot clock. Its upper half names the boot, and is never zero.
+// A node of 0.5.0 gives one number that never changes in its place, and later some whose upper half is zero.
+type reading uint64
+
+func readingOf(boot uint64, clock time.Duration) reading {
+	return reading((boot>>32|1)<<32 | uint64(uint32(clock/clockUnit)))
+}
+
+func (r reading) boot() uint64         { return uint64(r >> 32) }
+func (r reading) clock() time.Duration { return time.Duration(uint32(r)) * clockUnit }
+
+// clockWitness keeps a peer's last reading across sessions. It is safe for concurrent use.
+type clockWitness struct {
+	mu   sync.Mutex
+	last reading
+	// askedAt is this machine's clock before the peer took that reading.
+	askedAt time.Duration
+}
+
+// showsSlip takes a reading that was made between two times on this machine's clock. It reports whether the peer's has
+// gained on that since the last. No delay can make it seem to have.
+func (w *clockWitness) showsSlip(now reading, askedAt, answeredAt time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now.boot() == 0 {
+		return false
+	}
+	own := answeredAt - w.askedAt
+	if now.boot() == w.last.boot() && now.clock()-w.last.clock() > own+own/driftDivisor+leastSlip {
+		return true
+	}
+	w.last, w.askedAt = now, askedAt
+	return false
+}
