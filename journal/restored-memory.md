@@ -23,7 +23,8 @@ It is carried from one configuration to the next, since a new leader knows nothi
 One restored disk could then leave a copy to purge for each service that had moved away. So that rule is only for voters on machines that do not trust their memory.
 
 **What it costs.** By its encoding, about 10 bytes in a configuration for each member, and 20 for each node that has left. On a machine that does not trust its memory, a former voter's old disk is quarantined until `purge`, where it was erased.
-Case 2 remains under a false `--trust-memory`, for members that left before `upgrade finish`, and after 32 other nodes have left.
+A former voter whose departure is not recorded, because 32 other nodes have left since or because its own configuration is from before the record, is quarantined too (`TestFormerMembersWhoseDepartureIsForgottenKeepTheirWrites` has the first form).
+That leaves a sound copy to `purge` if such a node was only down for long. Case 2 remains under a false `--trust-memory`.
 
 ## Kept: compare boot clocks
 

@@ -913,3 +913,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One container's finds excused another](one-containers-finds-excused-another.md)
 - [`check` called a file of data disposable](check-called-data-disposable.md)
 - [An upload that was damaged in the spool was acknowledged](a-damaged-upload-was-acknowledged.md)
+- [A restored memory went unnoticed if its peers had restarted (partly open)](a-restored-memory-went-unnoticed.md)
+- [A release without a layer lost its files in silence](a-release-without-a-layer-lost-files-in-silence.md)

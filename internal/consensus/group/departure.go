@@ -82,16 +82,25 @@ func (g *Group) acknowledgedBy(member id.Member) Acknowledged {
 }
 
 // hasGoneBackSinceLeaving reports whether this member takes itself for a voter, and a later configuration shows that
-// its node has left the group with more log than it has now.
+// its node has left the group with more log than it has now, or can no longer show with how much.
 func (g *Group) hasGoneBackSinceLeaving(r *Configuration) bool {
 	own := g.configuration.On(g.options.Self)
 	mayHaveOwnWrites := own != nil && own.Voter && !g.lost && !g.options.TrustsMemory
 	if !mayHaveOwnWrites {
 		return false
 	}
-	return slices.ContainsFunc(r.Departures, func(d Departure) bool {
-		return d.Node == own.Node && own.ID <= d.Member && g.fallsShortOf(d.Acknowledged)
-	})
+	i := slices.IndexFunc(r.Departures, func(d Departure) bool { return d.Node == own.Node })
+	if i < 0 {
+		// Other departures have taken its place, or it left before any was recorded.
+		isForgotten := len(r.Departures) == maxDepartures || g.newest().hasNoAcknowledgements()
+		return isForgotten && r.On(own.Node) == nil && g.newest().At.Index < r.At.Index
+	}
+	return own.ID <= r.Departures[i].Member && g.fallsShortOf(r.Departures[i].Acknowledged)
+}
+
+// hasNoAcknowledgements holds for a group's first configuration, and for those of releases before 0.5.0.
+func (r *Configuration) hasNoAcknowledgements() bool {
+	return !slices.ContainsFunc(r.Members, func(m Member) bool { return m.Acknowledged.Through != 0 })
 }
 
 // hasForgottenAcknowledgements reports whether a later configuration credits the ID that this run holds with more log

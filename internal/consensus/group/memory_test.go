@@ -216,6 +216,8 @@ type revival struct {
 	byNotice bool // they hear of it from a member, and not from the catalog
 	// lacksTerms leaves the terms out of the group's record, as in one that 0.3.0 has stored.
 	lacksTerms bool
+	// departures, if set, replaces those in the group's record.
+	departures []Departure
 	// distrustsMemory is as on a guest that has neither a generation ID nor --trust-memory.
 	distrustsMemory bool
 }
@@ -240,6 +242,10 @@ func (v revival) expectQuarantine(t *testing.T) {
 	if v.restarts {
 		c.crash(v.nodes)
 		c.start(v.nodes, "")
+	}
+	if v.departures != nil {
+		recorded = recorded.clone()
+		recorded.Departures = v.departures
 	}
 	if v.lacksTerms {
 		recorded = recorded.clone()
@@ -287,6 +293,14 @@ func TestFormerMembersWhoseMemoryIsRestoredUnannouncedKeepTheirWrites(t *testing
 func TestFormerMembersThatGoOnInTheirOldTermAndThenRestartKeepTheirWrites(t *testing.T) {
 	for writes := 1; writes <= 16; writes++ {
 		revival{nodes: []id.Node{"a", "b"}, writes: writes, restarts: true, distrustsMemory: true}.expectQuarantine(t)
+	}
+}
+
+func TestFormerMembersWhoseDepartureIsForgottenKeepTheirWrites(t *testing.T) {
+	later := slices.Repeat([]Departure{{Node: "z", Member: 99}}, maxDepartures)
+	for writes := 1; writes <= 16; writes++ {
+		v := revival{nodes: []id.Node{"a", "b"}, writes: writes, restarts: true, distrustsMemory: true, departures: later}
+		v.expectQuarantine(t)
 	}
 }
 
