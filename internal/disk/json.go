@@ -25,7 +25,7 @@ func WriteJSON(fs FS, path string, value any) error {
 	return WriteWhole(fs, path, append(sumMember(data[1:]), data[1:]...))
 }
 
-// ReadJSON reads what [WriteJSON] has written, and fails if that is damaged. It reports whether the file has a checksum.
+// ReadJSON reads what [WriteJSON] has written, and fails if that is damaged. It reports whether it had a checksum.
 func ReadJSON(fs FS, path string, value any) (isChecked bool, _ error) {
 	data, err := ReadWhole(fs, path)
 	if err != nil {

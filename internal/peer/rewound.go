@@ -17,7 +17,7 @@ const (
 	answerBits  = hearingBit | questionBit
 )
 
-var errRewound = errors.New("it shows that this machine was restored with its memory, or that its clock has stood still")
+var errRewound = errors.New("it shows that this machine was restored with its memory, or its clock has stood still")
 
 func question(boot uint64) uint64 { return questionBit | boot>>2 }
 
