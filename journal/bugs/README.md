@@ -847,6 +847,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Automatic readers guessed, and gave one user another's response](automatic-readers-guessed.md)
 - [The spec that `init` wrote hid a client's own write](inits-spec-hid-a-clients-own-write.md)
 - [A mutation hid in a block string](a-mutation-hid-in-a-block-string.md)
+- [A lock on a directory hid nothing](a-lock-on-a-directory-hid-nothing.md)
+- [A redirect passed for one to itself](a-redirect-passed-for-one-to-itself.md)
+- [A chunked write in HTTP/1.0 lost its body](a-chunked-write-in-http-1.0-lost-its-body.md)
 - [A stranger chose a browser's requests](a-stranger-chose-a-browsers-requests.md)
 - [A cache trusted the catalog, and crowded its neighbours](a-cache-trusted-the-catalog-and-crowded-its-neighbours.md)
 - [The record of requests filled a full disk, and called moves failovers](the-record-of-requests-filled-a-full-disk.md)

@@ -106,6 +106,7 @@ func (s *innerServer) ResetAtClose(reset bool) { s.unfinished.Store(reset) }
 func (s *innerServer) Read(p []byte) (int, error) {
 	n, err := s.innerEnd.Read(p)
 	s.countRead(n)
+	s.framing.scan(p[:n])
 	return n, err
 }
 

@@ -69,6 +69,10 @@ func newLimiter(server *http.Server, limits Limits) *limiter {
 			conn.setHeadBytes(conn.headBytes.Load() + chunkedTrailerBytes)
 		}
 		if !r.ProtoAtLeast(1, 1) {
+			if connOf(r).framing.isFaulty.Load() {
+				refuseAndClose(w, http.StatusBadRequest, "HTTP/1.0 has no Transfer-Encoding")
+				return
+			}
 			serveUnframed(w, r, handler)
 			return
 		}
@@ -123,6 +127,8 @@ type tally struct {
 	isLean atomic.Bool
 	// linkPlaces is what a link to another node adds to its weight.
 	linkPlaces atomic.Int64
+	// framing is given the bytes of HTTP/1, above any TLS.
+	framing oldFraming
 }
 
 type countedKey struct{}
@@ -193,8 +199,12 @@ func refuseTrailers(w http.ResponseWriter, r *http.Request) {
 	}
 	// The server makes a GOAWAY of this, and finishes the other streams. If the connection were closed under a
 	// write, its client might send that again.
+	refuseAndClose(w, http.StatusRequestHeaderFieldsTooLarge, "too many trailers")
+}
+
+func refuseAndClose(w http.ResponseWriter, status int, reason string) {
 	w.Header().Set("Connection", "close")
-	status, header, body := problemFor(http.StatusRequestHeaderFieldsTooLarge, "too many trailers")
+	status, header, body := problemFor(status, reason)
 	maps.Copy(w.Header(), header)
 	w.WriteHeader(status)
 	_, _ = w.Write(body) // fails only if the client has gone

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -36,6 +37,7 @@ func TestMalformedRequestsGetProblems(t *testing.T) {
 		"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n":            400,
 		"GET / HTTP/1.1\r\nHost: " + strings.Repeat("a", 16<<10) + "\r\n\r\n": 431,
 		"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: zip\r\n\r\n":        501,
+		"PUT / HTTP/1.0\r\ntransfer-Encoding: chunked\r\n\r\n0\r\n\r\n":       400,
 		"GET / HTTP/3.0\r\nHost: a\r\n\r\n":                                   501,
 	} {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
@@ -66,4 +68,24 @@ func read(t *testing.T, answers *bufio.Reader) (*http.Response, string) {
 	body, err := io.ReadAll(response.Body)
 	check(t, err)
 	return response, string(body)
+}
+
+func TestOnlyAnOldHeadWithAnEncodingIsFaulty(t *testing.T) {
+	for text, want := range map[string]bool{
+		"PUT /a/long/enough/path HTTP/1.0\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n": true,
+		"PUT / HTTP/1.0\nContent-Length: 5\nTRANSFER-ENCODING:chunked\n\n":                  true,
+		"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n":                              false,
+		"POST / HTTP/1.0\r\nHost: a\r\n\r\n":                                                false,
+		"PUT / HTTP/1.0\r\nContent-Length: 28\r\n\r\nTransfer-Encoding: chunked\r\n":        false,
+	} {
+		for size := 1; size <= len(text); size++ {
+			var framing oldFraming
+			for piece := range slices.Chunk([]byte(text), size) {
+				framing.scan(piece)
+			}
+			if framing.isFaulty.Load() != want {
+				t.Errorf("%q in pieces of %d is faulty: %t", text, size, !want)
+			}
+		}
+	}
 }

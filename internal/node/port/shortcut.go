@@ -52,6 +52,7 @@ func (c *plainConn) Read(p []byte) (int, error) {
 			return 0, io.EOF // at which the server closes the connection
 		}
 	}
+	tallyOf(c).framing.scan(p[:n])
 	if c.used.Swap(false) {
 		c.idleSince = time.Time{}
 		c.setReadTimeout(c.port.server.ReadHeaderTimeout)

@@ -8,6 +8,7 @@ package primary
 // first return from a retry. So each hop after a numbered one is numbered too, which also makes it a write.
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -37,7 +38,7 @@ func asReadsLeadTo(req *exchange.Request) *exchange.Request {
 	return withoutHopNumber(req)
 }
 
-// numberLoop adds that number to a redirect, if to follow it would repeat a request of the attempt's chain.
+// numberLoop adds that number to a redirect, if to follow it would look like a request of the attempt's chain.
 func (p *Primary) numberLoop(a *attempt, req *exchange.Request, response *exchange.Answer) {
 	if response.Status/100 != 3 || req.Queued {
 		return
@@ -50,13 +51,19 @@ func (p *Primary) numberLoop(a *attempt, req *exchange.Request, response *exchan
 	if next == nil {
 		return
 	}
+	isSameHost := spec.CanonicalHost(next.Host) == spec.CanonicalHost(req.Host)
+	if !isSameHost && !p.hasHost(next.Host) {
+		return
+	}
 	sum, err := p.sum(next)
 	repeats := func(earlier ledger.Fingerprint) bool {
 		mismatch, err := p.mismatch(next, sum, earlier)
 		return err == nil && mismatch != exchange.KeyReused // Its cookies may have changed on the way.
 	}
-	followsNumber, leadsToItself := plain != req, next.Method == plain.Method && next.URI == plain.URI
-	mayLoop := followsNumber || leadsToItself || repeats(a.Fingerprint) || slices.ContainsFunc(a.earlierHops, repeats)
+	followsNumber, leadsToItself := plain != req && isSameHost, next.Method == plain.Method && next.URI == plain.URI
+	// A saved redirect is compared without its host, and by the end of a relative path.
+	passesForRetry := leadsToItself || follows(plain, response)
+	mayLoop := followsNumber || passesForRetry || repeats(a.Fingerprint) || slices.ContainsFunc(a.earlierHops, repeats)
 	if err != nil || !mayLoop {
 		return
 	}
@@ -64,7 +71,13 @@ func (p *Primary) numberLoop(a *attempt, req *exchange.Request, response *exchan
 	response.Header.Set("Location", target.String())
 }
 
-// requestAfter returns the request by which a client would follow a redirect at the same host, and its URL, or nil.
+func (p *Primary) hasHost(host string) bool {
+	s := &p.cfg.Spec
+	host = spec.OneSpelling(host, s.Name, s.Hosts)
+	return host == s.Name || slices.Contains(s.Hosts, host)
+}
+
+// requestAfter returns the request by which a client would follow a redirect, and its URL, or nil.
 func requestAfter(req *exchange.Request, redirect *exchange.Answer) (*exchange.Request, *url.URL) {
 	location := redirect.Header.Get("Location")
 	base, err := url.ParseRequestURI(req.URI)
@@ -75,11 +88,8 @@ func requestAfter(req *exchange.Request, redirect *exchange.Answer) (*exchange.R
 	if err != nil || strings.HasPrefix(target.Path, "//") { // As a Location, such a path would name a host.
 		return nil, nil
 	}
-	if target.Host != "" && !strings.EqualFold(target.Hostname(), (&url.URL{Host: req.Host}).Hostname()) {
-		return nil, nil
-	}
 	next := *req
-	next.URI = target.RequestURI()
+	next.Host, next.URI = cmp.Or(target.Host, req.Host), target.RequestURI()
 	switch redirect.Status {
 	case http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
 	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther:

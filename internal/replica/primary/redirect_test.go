@@ -3,6 +3,7 @@ package primary
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"strconv"
 	"testing"
 	"time"
@@ -295,5 +296,36 @@ func TestNoChangeOfCredentialsRunsAHopOfASelfRedirectTwice(t *testing.T) {
 			}
 			r.expect(r.get(), strconv.Itoa(last+1))
 		}
+	})
+}
+
+func TestAWriteFollowsARedirectThatLooksLikeItself(t *testing.T) {
+	for uri, location := range map[string]string{
+		"/up/":                      "/?driftwell-hop=1",
+		"/canonical;shop.localhost": "http://shop.localhost/canonical;shop.localhost?driftwell-hop=1",
+		"/canonical;www.example":    "http://www.example/canonical;www.example?driftwell-hop=1",
+	} {
+		withRig(t, func(r *rig) {
+			r.hosts = []string{"www.example"}
+			r.failOver()
+			send := func(host, uri, caller string) *call {
+				req := keyedWrite("a", http.Header{"Authorization": {caller}})
+				req.Method, req.Host, req.URI = "POST", host, uri
+				return r.send(r.t.Context(), req)
+			}
+			for _, outcome := range []string{"", "replayed "} {
+				first := send("shop", uri, "ada")
+				r.expect(first, outcome)
+				if got := first.response.Header.Get("Location"); got != location {
+					r.t.Fatalf("%s leads to %s", uri, got)
+				}
+				r.expect(send("shop", uri, "eve"), "key-reused")
+				next := testkit.Must(url.Parse(location))
+				r.expect(send(cmp.Or(next.Host, "shop"), next.RequestURI(), "ada"), outcome+"2")
+			}
+		})
+	}
+	withRig(t, func(r *rig) {
+		r.expectRedirect("POST", "/canonical;other.example", "", "http://other.example/canonical;other.example")
 	})
 }

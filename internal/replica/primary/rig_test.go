@@ -445,6 +445,14 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		locations := map[string]string{"/older": "old", "/old": "/home", "/there": "/back", "/back": "/there"}
 		next := http.Header{"Location": {locations[kind]}}
 		return &exchange.Answer{Status: http.StatusFound, Header: next}, nil
+	case "/up/", "/canonical": // The latter is followed by ;HOST.
+		location := "../"
+		if _, host, found := strings.Cut(req.URI, ";"); found {
+			if location = "http://" + host + req.URI; req.Host == host {
+				break
+			}
+		}
+		return &exchange.Answer{Status: http.StatusPermanentRedirect, Header: http.Header{"Location": {location}}}, nil
 	case "/again":
 		return &exchange.Answer{Status: http.StatusTemporaryRedirect, Header: http.Header{"Location": {"#end"}}}, nil
 	case "/guarded", "/guarded-too-late", "/guarded-after-litter":

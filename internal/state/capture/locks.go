@@ -63,6 +63,15 @@ func (s *lockState) note(taken locks.History, by locks.Owners) (some bool) {
 	return !taken.Empty()
 }
 
+// heldFlocks wakes the probe for a lock on a directory, since no request tells of its release.
+func (m *Mount) heldFlocks() []locks.Lock {
+	onDirectories := m.locks.watch.HeldOnDirectories()
+	if len(onDirectories) > 0 {
+		m.fs.nodes.opened.raise()
+	}
+	return append(m.fs.flocks.Held(), onDirectories...)
+}
+
 // LockOwners returns the processes that have taken write locks since the last call, and whether any such lock is held. Call it inside seal.
 func (m *Mount) LockOwners() (owners locks.Owners, held bool) {
 	owners, m.locks.owners = m.locks.owners, locks.Owners{}

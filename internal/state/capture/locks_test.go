@@ -382,3 +382,24 @@ func TestLockOwnersCanBeTakenBeforeAnyCut(t *testing.T) {
 		t.Errorf("after more locks than can be traced, the owners are %+v. A lock is held: %v", owners, held)
 	}
 }
+
+func TestCutsReportAWriteLockOnADirectory(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	root := locks.Lock{Inode: uint64(volume.RootInode), End: locks.EndOfFile, Write: true, Flock: true}
+	for _, release := range []call{{Op: "flock", Flags: unix.LOCK_UN}, {Op: "flock", Flags: unix.LOCK_SH}, {Op: "close"}} {
+		p.must(call{Op: "open", Path: "."}, call{Op: "flock", Flags: unix.LOCK_EX})
+		p.must(call{Op: "open", Path: ".", Slot: 1}, call{Op: "close", Slot: 1})
+		if report := parseReport(t, p.commit()); !slices.Contains(report.Held, root) || !report.Taken.Overlaps(root) {
+			t.Fatalf("under the lock, a cut reports %+v", report)
+		}
+		if report := parseReport(t, p.commit()); !slices.Contains(report.Held, root) {
+			t.Fatalf("the next reports %+v", report)
+		}
+		p.must(release)
+		eventually(t, "the release asks for a cut", func() bool { return len(p.Activity()) > 0 })
+		if report := parseReport(t, p.commit()); report.WriteHeld() {
+			t.Fatalf("after %+v, a cut reports %+v", release, report)
+		}
+	}
+}

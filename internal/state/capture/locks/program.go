@@ -30,12 +30,15 @@ type account struct {
 	room int32
 	// lost counts its locks that have no record.
 	lost uint64
+	// lacksHolder is set for good once a lock on one of its directories has found no room in the map of those.
+	lacksHolder, _ uint32
 }
 
 // layout has the offsets in this kernel's structures that the program reads at.
 type layout struct {
 	inodeNumber, inodeSuper, superDevice         int32
 	lockType, lockFlags, lockStart, lockEnd      int32
+	lockFile                                     int32
 	taskLeader, taskPid, pidLevel, pidNumbers    int32
 	numberValue, numberNamespace, namespaceInode int32
 }
@@ -53,6 +56,7 @@ func readLayout() (layout, error) {
 		lockFlags:       types.Offset("file_lock", 4, "c.flc_flags", "fl_flags"),
 		lockStart:       types.Offset("file_lock", 8, "fl_start"),
 		lockEnd:         types.Offset("file_lock", 8, "fl_end"),
+		lockFile:        types.Offset("file_lock", 8, "c.flc_file", "fl_file"),
 		taskLeader:      types.Offset("task_struct", 8, "group_leader"),
 		taskPid:         types.Offset("task_struct", 8, "thread_pid"),
 		pidLevel:        types.Offset("pid", 4, "level"),
@@ -83,6 +87,9 @@ const (
 	numberAt, levelsLeft       = asm.R6, asm.R7
 )
 
+// These are the offsets of the tracepoint's arguments.
+const inodeArgument, lockArgument, resultArgument = 0, 8, 16
+
 type code = asm.Instructions
 
 var copyField = bpf.CopyField
@@ -103,7 +110,6 @@ func (l layout) program(accounts, ring *ebpf.Map, pidNamespace uint32) code {
 }
 
 func (l layout) findAccount(accounts *ebpf.Map) code {
-	const inodeArgument, lockArgument, resultArgument = 0, 8, 16
 	return slices.Concat(
 		code{
 			asm.LoadMem(inodeAt, asm.R1, inodeArgument, asm.DWord), asm.LoadMem(lockAt, asm.R1, lockArgument, asm.DWord),

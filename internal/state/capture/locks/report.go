@@ -4,7 +4,8 @@
 // Stores take fcntl locks several times in each transaction, too often to serve
 // them through FUSE, so those stay in the kernel: the flusher lists the held
 // ones, and a [Watch] records the write locks that come and go. The kernel
-// cannot be asked about flock locks, so a [Table] serves those.
+// cannot be asked about flock locks, so a [Table] serves those. It passes on none
+// of a directory, so the Watch follows those too.
 //
 // The package starts no goroutines.
 package locks

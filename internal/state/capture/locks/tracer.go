@@ -25,11 +25,12 @@ const (
 	maxWaiting, ringBytes = 4096, 2 << 20
 )
 
-// tracer is the program that records locks, with the one ring that it writes to. No other program can keep an event
+// tracer is the programs that record locks, with the one ring that they write to. No other program can keep an event
 // from one on a raw tracepoint, and it runs on every CPU that the machine will ever have.
 type tracer struct {
-	program  *ebpf.Program
-	attached link.Link
+	programs []*ebpf.Program
+	attached []link.Link
+	holders  *ebpf.Map // see directories.go
 	accounts []account // by device, in the kernel's memory
 
 	mu      sync.Mutex
@@ -77,13 +78,16 @@ func newTracer(tracepoint string) (*tracer, error) {
 	}
 	// After a failure, the library closes whatever is collected as garbage.
 	t := &tracer{watches: map[uint32]*Watch{}}
-	t.program, err = bpf.Load("locks", l.program(accounts, ring, namespace))
+	t.holders, err = ebpf.NewMap(&ebpf.MapSpec{
+		Type: ebpf.Hash, KeySize: uint32(unsafe.Sizeof(holder{})), ValueSize: 1, MaxEntries: maxHolders,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("make the table of locked directories: %w", err)
+	}
+	ofFlocks := slices.Concat(l.keepHolders(accounts, t.holders), l.program(accounts, ring, namespace))
+	err = errors.Join(t.attach(tracepoint, l.program(accounts, ring, namespace)), t.attach(flockTracepoint, ofFlocks))
 	if err != nil {
 		return nil, err
-	}
-	t.attached, err = link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: t.program})
-	if err != nil {
-		return nil, fmt.Errorf("attach a program to %s: %w", tracepoint, err)
 	}
 	t.ring, err = ringbuf.NewReader(ring)
 	if err != nil {
@@ -97,6 +101,19 @@ func newTracer(tracepoint string) (*tracer, error) {
 	}
 	t.accounts = unsafe.Slice((*account)(unsafe.Pointer(&shared[0])), maxDevices)
 	return t, nil
+}
+
+func (t *tracer) attach(tracepoint string, instructions code) error {
+	program, err := bpf.Load("locks", instructions)
+	if err != nil {
+		return err
+	}
+	attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: program})
+	if err != nil {
+		return fmt.Errorf("attach a program to %s: %w", tracepoint, err)
+	}
+	t.programs, t.attached = append(t.programs, program), append(t.attached, attached)
+	return nil
 }
 
 // try takes a lock, and looks for its record.

@@ -8,11 +8,14 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/bpf"
 )
 
-// Watch records the fcntl write locks taken on one filesystem. The kernel writes each to a ring in shared memory
-// before the app's call returns, and wakes nobody. A Watch is safe for concurrent use.
+// Watch records the write locks that the kernel grants on one filesystem: those of fcntl, and flock's on directories.
+// It writes each to a ring in shared memory before the app's call returns, and wakes nobody.
+// A Watch is safe for concurrent use.
 type Watch struct {
 	tracer *tracer
 	device uint32
+	// mayHoldDirectory spares most apps the search in [Watch.HeldOnDirectories].
+	mayHoldDirectory atomic.Bool
 
 	// The tracer's mu guards the rest.
 	taken History
@@ -39,7 +42,7 @@ func (t *tracer) watch(major, minor uint32) (*Watch, error) {
 	defer t.mu.Unlock()
 	w := &Watch{tracer: t, device: minor}
 	gaps, err := w.countGaps()
-	if err := errors.Join(err, t.drain()); err != nil {
+	if err := errors.Join(err, t.drain(), t.forgetHolders(minor)); err != nil {
 		return nil, err
 	}
 	w.gaps, t.watches[minor] = gaps, w
@@ -50,14 +53,18 @@ func (t *tracer) watch(major, minor uint32) (*Watch, error) {
 
 // countGaps returns a number that rises whenever a lock on the device may have got no record.
 func (w *Watch) countGaps() (uint64, error) {
-	skips, err := bpf.Skips(w.tracer.program)
+	skips, err := bpf.Skips(w.tracer.programs...)
 	return skips + atomic.LoadUint64(&w.tracer.accounts[w.device].lost), err
 }
 
 func (w *Watch) add(r *record) {
-	const ofOpenFile = 1024 // the kernel's FL_OFDLCK. Children inherit such a lock.
-	w.taken.add(Lock{Inode: r.inode, Start: r.start, End: r.end, Write: true})
-	if r.flags&ofOpenFile != 0 {
+	const byFlock, ofOpenFile = 2, 1024 // the kernel's FL_FLOCK and FL_OFDLCK. Children inherit such locks.
+	isFlock := r.flags&byFlock != 0
+	w.taken.add(Lock{Inode: r.inode, Start: r.start, End: r.end, Write: true, Flock: isFlock})
+	if isFlock {
+		w.mayHoldDirectory.Store(true)
+	}
+	if isFlock || r.flags&ofOpenFile != 0 {
 		w.by.AddShared(int(r.pid))
 	} else {
 		w.by.Add(int(r.pid))
@@ -79,6 +86,7 @@ func (w *Watch) Taken() (History, Owners) {
 	isWhole := unread == nil && uncounted == nil && gaps == w.gaps && t.watches[w.device] == w
 	if !isWhole || by.unknown {
 		taken, by.unknown = Everything(), true
+		w.mayHoldDirectory.Store(true)
 	}
 	w.taken, w.by, w.gaps = History{}, Owners{}, gaps
 	return taken, by

@@ -156,7 +156,9 @@ func dropEvents(t *testing.T, tracepoint string) (stop func()) {
 func TestAWatchNoticesAProgramThatCameAndWent(t *testing.T) {
 	const twin = "fcntl_setlk"
 	tracer := testkit.Must(newTracer(twin))
-	defer tracer.attached.Close()
+	for _, attached := range tracer.attached {
+		defer attached.Close()
+	}
 	f := newWatchedFile(t, tracer)
 	stop := dropEvents(t, twin)
 	f.lock(unix.F_WRLCK, 1)
