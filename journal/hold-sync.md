@@ -34,6 +34,22 @@ which all bytes wait. The debt answers four hard cases at once:
 - **A cut waits up to 20 ms for running HTTP writes,** which may themselves be waiting in a sync. A sync's cut does not.
 - **An empty cut needs no entry,** but we were [wrong to ask no quorum](bugs/a-replaced-primary-acknowledged-a-write-that-changed-nothing.md). 300 syncs after one write take one entry.
 
+## Signals
+
+We thought that the wait which only death ends had cured `EINTR`. It protects a call only once the node has received it, and [about one signal in a hundred came sooner](bugs/a-signal-ended-a-held-sync.md).
+That is two bugs: the node never hears of the sync, and the app sees it fail. The first is cured. A BPF program counts the signals whose handlers lack `SA_RESTART`, and each leaves a debt.
+It does not ask which call the thread was in, since that differs by architecture, and a needless debt costs only one round trip. A node that cannot count them holds the app's output, and lets its syncs return at once.
+
+The second is open. Seccomp has no wait that is safe from its first instant.
+
+| Option | Result |
+|---|---|
+| Have a BPF program edit the saved registers as the handler returns, so that the call is made again | Built. A kernel that is locked down, as under Secure Boot and on our own machine, refuses to load a program that writes to a process. So it never ran, and was removed. |
+| Return every sync at once, count it with BPF, and leave a debt | By reading it is a whole cure. But it is the second option above: with many clients it is `hold: output`, also for PostgreSQL, whose handlers are safe. An app that needs this can have it from `hold: output`. |
+| Do that only for a process that has such a handler | A filter is fixed before the program runs, and sees only the call's arguments. |
+| Receive on a thread of high priority | It would only narrow the window. |
+| Let `fsync` reach the mount, whose wait no signal ends | Not built, and the one to try. The kernel holds the file's lock meanwhile, so passes must flush that file without it, or release the sync with a debt. `sync`, `syncfs` and `sync_file_range` never reach the mount, and would need the count of the second row. |
+
 ## Testing the tenant's word
 
 Watching for files that change between a sync and a reply would accuse PostgreSQL, which extends tables in mid-transaction, and would

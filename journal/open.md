@@ -22,6 +22,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   An overlay keeps one upper name for each file, FUSE looks that name up again, and the overlay turns any difference into `ESTALE`. The mount cannot tell that from a new lookup, so to answer with the old file would bring deleted names back.
   To refuse `link` would break the apps that link and never meet the bug. To try: have the mount serve the union of image and layer itself.
 - **A copied-up file becomes another one when its name is reclaimed,** so a watch on it hears no more: `TestAChangedFileOfTheImageStaysTheSameFileWhenMemoryIsShort`. The mount stores its origin [empty](overlay-upper.md). The same cure would end this.
+- **Under `hold: sync`, a signal can fail a sync:** `TestNoSignalFailsAHeldSync`. [Each known cure gives up what that hold is for, or failed](hold-sync.md#signals).
 - **Ceaseless stores through `mmap` still need the freezer,** which interrupts calls: `TestCeaselessStoresInterruptNoCall`. [Two other ways failed](stilling.md#what-still-needs-the-freezer).
 
 ### Former members

@@ -48,7 +48,7 @@ type Container struct {
 	exited   chan struct{} // closed once its own processes are dead
 	fate     *fate
 	faults   counter
-	exits    exitCount
+	exits    groupCount
 
 	terminals terminals // counted only for a tenant
 
@@ -157,6 +157,7 @@ func (c *Container) createAll() (err error) {
 	if err := c.create(); err != nil {
 		return err
 	}
+	c.followInterruptions()
 	c.hangUps, _ = watchHangUps() // Without it, the workers are watched.
 	c.network, err = os.Open(c.namespace("net"))
 	if err != nil {
@@ -236,7 +237,7 @@ func (c *Container) spawn() error {
 	c.pid.Store(int64(pid))
 	c.commandPid.Store(int64(pid))
 	c.faults.follow(pid, faultPoint)
-	c.exits.follow(c.runtime.cgroup.Child(c.ownGroup))
+	c.exits.followExits(c.runtime.cgroup.Child(c.ownGroup))
 	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
 	isolation.Rootfs = "/"
 	return nil
@@ -504,6 +505,7 @@ func (c *Container) releaseOwn() error {
 	c.workers.close()
 	c.faults.close()
 	c.exits.close()
+	c.syncs.interruptions.close()
 	c.terminals.close()
 	_ = c.owner.Close()
 	_ = c.abort.Close()

@@ -77,8 +77,8 @@ func (c *Container) noteCallsOf(command cgroup.Group) (stop func()) {
 		return func() {}
 	}
 	_ = c.hangUps.tables.Put(id, o.table) // Otherwise the shared table has to do.
-	var known exitCount                   // By this the kernel tells the group from other nodes'.
-	known.follow(command)
+	var known groupCount                  // By this the kernel tells the group from other nodes'.
+	known.followExits(command)
 	o.commands = append(o.commands, id)
 	return func() {
 		_ = c.hangUps.tables.Delete(id) // It fails only if there is no such entry.

@@ -18,9 +18,15 @@ import (
 
 const (
 	exitPoint = "sched/sched_process_exit"
-	// maxExitCounts bounds the control groups whose exits are counted.
-	maxExitCounts = 1 << 16
+	// maxGroupCounts bounds the control groups in a table of counts.
+	maxGroupCounts = 1 << 16
 )
+
+func newGroupCounts() (*ebpf.Map, error) {
+	return ebpf.NewMap(&ebpf.MapSpec{
+		Type: ebpf.Hash, Flags: unix.BPF_F_NO_PREALLOC, KeySize: 8, ValueSize: 8, MaxEntries: maxGroupCounts,
+	})
+}
 
 // exitCounts returns the table of counts, by control group, once it has been seen to count a child's exit.
 // The kernel counts only for the groups that are in it, and for as long as this process lives.
@@ -29,9 +35,7 @@ var exitCounts = sync.OnceValues(func() (*ebpf.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	counts, err := ebpf.NewMap(&ebpf.MapSpec{
-		Type: ebpf.Hash, Flags: unix.BPF_F_NO_PREALLOC, KeySize: 8, ValueSize: 8, MaxEntries: maxExitCounts,
-	})
+	counts, err := newGroupCounts()
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +88,8 @@ func CheckExits() error {
 	return err
 }
 
-// exitCount is one container's entry in [exitCounts].
-type exitCount struct {
+// groupCount is one container's entry in a table of counts, such as [exitCounts].
+type groupCount struct {
 	mu     sync.Mutex
 	counts *ebpf.Map // nil if nothing is being counted
 	cgroup uint64
@@ -93,24 +97,29 @@ type exitCount struct {
 }
 
 // follow begins to count for a group in which nothing has run yet. A later first process is in the same group.
-func (e *exitCount) follow(group cgroup.Group) {
-	counts, err := exitCounts()
+func (e *groupCount) follow(counts *ebpf.Map, group cgroup.Group) {
 	id, ok := group.ID()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.counts == nil && err == nil && ok && counts.Put(id, e.last) == nil {
+	if e.counts == nil && ok && counts.Put(id, e.last) == nil {
 		e.counts, e.cgroup = counts, id
 	}
 }
 
-func (e *exitCount) count() (n uint64, counting bool) {
+func (e *groupCount) followExits(group cgroup.Group) {
+	if counts, err := exitCounts(); err == nil {
+		e.follow(counts, group)
+	}
+}
+
+func (e *groupCount) count() (n uint64, counting bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	counting = e.counts != nil && e.counts.Lookup(e.cgroup, &e.last) == nil
 	return e.last, counting
 }
 
-func (e *exitCount) close() {
+func (e *groupCount) close() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.counts != nil {

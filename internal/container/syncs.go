@@ -25,8 +25,8 @@ import (
 type SyncHolder interface {
 	// AwaitSync returns nil when a sync that began before the call may succeed. After an error it never returns.
 	AwaitSync() error
-	// ExpectSyncedWrite is told of a write that syncs though its file was not opened so, before that begins.
-	ExpectSyncedWrite(inode uint64)
+	// ExpectSyncedWrites is told of a write that syncs though its file was not opened so, before that begins.
+	ExpectSyncedWrites()
 }
 
 const rangeWaits = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WAIT_AFTER
@@ -55,6 +55,8 @@ type syncs struct {
 	holder    SyncHolder
 	hasHolder chan struct{}
 	waiting   atomic.Int32
+
+	interruptions groupCount
 }
 
 // HoldSyncs gives a container with [Config.HoldSyncs] its holder, once. Until then its syncs succeed without waiting.
@@ -147,22 +149,8 @@ func (c *Container) announceWrite(listener *os.File, call intercept.Call) {
 	case <-c.Done():
 		return
 	}
-	var file unix.Statx_t
-	path := fmt.Sprintf("/proc/%d/fd/%d", call.Thread, int32(call.Args[0]))
-	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &file)
-	if err == nil {
-		c.syncs.holder.ExpectSyncedWrite(file.Ino)
-	}
-	withListener(listener, func(l intercept.Listener) {
-		switch {
-		case err == nil:
-			l.Allow(call)
-		case errors.Is(err, unix.ENOENT):
-			l.Answer(call, 0, unix.EBADF)
-		default:
-			l.Answer(call, 0, unix.EIO)
-		}
-	})
+	c.syncs.holder.ExpectSyncedWrites()
+	withListener(listener, func(l intercept.Listener) { l.Allow(call) })
 }
 
 // onlySyncsRun reports whether all that keeps a freeze from finishing is threads in held syncs. They may be waiting

@@ -30,7 +30,7 @@ func (s *turnstile) AwaitSync() error {
 	return <-result
 }
 
-func (s *turnstile) ExpectSyncedWrite(uint64) { s.writes.Add(1) }
+func (s *turnstile) ExpectSyncedWrites() { s.writes.Add(1) }
 
 // held is a container whose syncs are held.
 type held struct {
@@ -133,6 +133,59 @@ func TestAHeldSyncOutlastsSignalsAndFreezes(t *testing.T) {
 	end <- nil
 	check(t, h.Thaw())
 	h.wantOutput(t, "<nil>")
+}
+
+// lenient is a holder that lets every sync return at once.
+type lenient struct{}
+
+func (lenient) AwaitSync() error    { return nil }
+func (lenient) ExpectSyncedWrites() {}
+
+// startLenient returns a tenant's container with a sidecar, and a function that runs a probe in it.
+func startLenient(t *testing.T) (c *Container, run func(args ...string) string) {
+	config := of("alice", "wait", "")
+	config.HoldSyncs, config.Init, config.Sidecars = true, true, []Sidecar{sidecar("db", 0, "wait", "")}
+	c = testkit.Must(newRuntime(t, t.TempDir()).Create(config))
+	c.HoldSyncs(lenient{})
+	check(t, c.Run())
+	eventually(t, "the app has started", func() bool { return c.Awaited() == nil })
+	return c, func(args ...string) string {
+		var output strings.Builder
+		command := Command{Args: probe(args...).args(), Stdout: &output, Stderr: io.Discard}
+		testkit.Must(testkit.Must(c.Exec(command)).Wait(t.Context()))
+		return strings.TrimSpace(output.String())
+	}
+}
+
+func TestASignalThatCanEndASyncIsCounted(t *testing.T) {
+	if err := CheckHeldSyncs(); err != nil {
+		t.Skip(err)
+	}
+	c, run := startLenient(t)
+	other, _ := startLenient(t)
+	run("sync-by", "fsync")
+	if n, counted := c.Interruptions(); n != 0 || !counted {
+		t.Errorf("before any such signal, the count is %d, %v", n, counted)
+	}
+	run("sync-amid-signals", "sync")
+	if n, counted := c.Interruptions(); n == 0 || !counted {
+		t.Errorf("after such signals, the count is %d, %v", n, counted)
+	}
+	if n, _ := other.Interruptions(); n != 0 {
+		t.Errorf("%d were counted for another container", n)
+	}
+}
+
+func TestNoSignalFailsAHeldSync(t *testing.T) {
+	if testkit.KnownBug(t, "interrupted system call") {
+		return
+	}
+	_, run := startLenient(t)
+	for range 100 {
+		if got := run("sync-amid-signals", "fsync"); got != "<nil>" {
+			t.Fatal(got)
+		}
+	}
 }
 
 func TestASyncThatCannotCommitNeverReturns(t *testing.T) {

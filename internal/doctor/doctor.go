@@ -53,6 +53,7 @@ func Examine(ctx context.Context, c Config) []Finding {
 		{"open files", checkOpenFiles}, {"tenants' shares", checkShares}, {"TCP memory", checkTCPMemory},
 		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)},
 		{"overlays", c.inScratch(checkOverlays)}, {"scratch disks", checkScratchDisks}, {"write log", checkWriteLog},
+		{"held syncs", checkHeldSyncs},
 		{"free space", c.inScratch(checkSpace)}, {"disk syncs", c.inScratch(checkSyncs)},
 		{"ports", c.checkPorts}, {"credentials", c.checkCredentials},
 		{"catalog", func() Finding { return c.checkCatalog(ctx) }},

@@ -125,6 +125,14 @@ func checkWriteLog() Finding {
 	return okf("write calls can be logged in the kernel")
 }
 
+func checkHeldSyncs() Finding {
+	if err := container.CheckHeldSyncs(); err != nil {
+		return warning(fmt.Sprint("ports with `hold: sync` will be as slow as with `hold: output`: ", err),
+			"use a kernel with BPF, and mount the cgroup v2 hierarchy")
+	}
+	return okf("the signals that can end a held sync are counted")
+}
+
 func checkCrashTracing() Finding {
 	if err := container.CheckFaults(); err != nil {
 		return warning(fmt.Sprint("an answer with neither a length nor chunks may look whole though its worker crashed: ", err), "use a kernel with tracefs and perf events, or only apps that give one or the other")

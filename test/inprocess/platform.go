@@ -566,8 +566,9 @@ func (*process) Exec(container.Command) (*container.Process, error) {
 
 // The fake apps never sync.
 func (*mount) OnSyncedWrite(func())             {}
-func (*mount) ExpectSyncedWrite(uint64)         {}
+func (*mount) ExpectSyncedWrites()              {}
 func (*process) HoldSyncs(container.SyncHolder) {}
+func (*process) Interruptions() (uint64, bool)  { return 0, true }
 
 func (*process) CheckHTTP2(context.Context, int) error { return app.ErrNoHTTP2 }
 

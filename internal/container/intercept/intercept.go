@@ -2,6 +2,7 @@
 // notifications. The kernel allows a process only one listener, so all that is to be intercepted is named at once.
 //
 // Once a call has been received, only its answer or its caller's death ends the wait. A signal or a freeze does not.
+// Before that they withdraw it, and it fails with EINTR if the signal has a handler without SA_RESTART.
 // The package starts no goroutines.
 package intercept
 

@@ -233,7 +233,7 @@ func (r *rig) WriteBackEarly()        {}
 func (r *rig) Hold() (release func()) { r.holds.Add(1); return func() { r.holds.Add(-1) } }
 
 func (r *rig) OnSyncedWrite(report func()) { r.syncedWrite = report }
-func (r *rig) ExpectSyncedWrite(uint64)    {}
+func (r *rig) ExpectSyncedWrites()         {}
 
 func (r *rig) holdCommits() {
 	r.mu.Lock()
@@ -327,6 +327,9 @@ func (r *rig) Begin(*volume.Cut) func(emit func([]byte, bool) error) error {
 // counter is an app whose state is the number of files that its writes have made.
 // Each is a link to the key of its write.
 type counter struct {
+	interruptions  atomic.Uint64
+	syncsAreUnheld atomic.Bool
+
 	startFailure error
 	sidecars     int
 	syncs        atomic.Pointer[syncGate]

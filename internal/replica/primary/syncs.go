@@ -5,7 +5,8 @@ package primary
 //
 // Most syncs keep the rule by waiting for the commit. The others return early and leave a debt, which is a commit for
 // which all bytes wait. They are the syncs of an app that is starting or stopping, when no cut may come, and the
-// writes that sync by themselves, which hold a lock that a cut needs. See journal/hold-sync.md.
+// writes that sync by themselves, which hold a lock that a cut needs. A signal that may have ended a sync leaves one
+// too. See journal/hold-sync.md.
 
 import (
 	"context"
@@ -84,6 +85,10 @@ type syncGate struct {
 	started atomic.Bool
 	running context.Context
 	end     context.CancelFunc
+
+	app App
+	// owedInterruptions is how many of the app's interruptions a debt is known to cover.
+	owedInterruptions atomic.Uint64
 }
 
 // watch takes charge of the syncs of a run that has just been launched.
@@ -91,7 +96,7 @@ func (a *syncAccount) watch(launched App) *syncGate {
 	if a == nil {
 		return nil
 	}
-	g := &syncGate{syncAccount: a}
+	g := &syncGate{syncAccount: a, app: launched}
 	g.running, g.end = context.WithCancel(context.Background())
 	launched.HoldSyncs(g)
 	return g
@@ -126,13 +131,18 @@ func (g *syncGate) AwaitSync() error {
 	return g.p.Err()
 }
 
-// ExpectSyncedWrite implements [container.SyncHolder].
-func (g *syncGate) ExpectSyncedWrite(inode uint64) { g.p.cfg.Mount.ExpectSyncedWrite(inode) }
+// ExpectSyncedWrites implements [container.SyncHolder].
+func (g *syncGate) ExpectSyncedWrites() { g.p.cfg.Mount.ExpectSyncedWrites() }
 
 // Hold implements [stream.Gate]. Without a lease there may be a later primary, whose writes these bytes would miss.
 func (g *syncGate) Hold() stream.Hold {
-	if !g.isHolding() || !g.p.cfg.Group.IsLeased() {
+	interruptions, counted := g.app.Interruptions()
+	if !counted || !g.isHolding() || !g.p.cfg.Group.IsLeased() {
 		return g.p.Hold()
+	}
+	if interruptions > g.owedInterruptions.Load() {
+		g.owe()
+		g.owedInterruptions.Store(interruptions)
 	}
 	return g.debt.Load()
 }

@@ -15,6 +15,10 @@ import (
 
 func (c *counter) HoldSyncs(holder container.SyncHolder) { c.syncs.Store(holder.(*syncGate)) }
 
+func (c *counter) Interruptions() (uint64, bool) {
+	return c.interruptions.Load(), !c.syncsAreUnheld.Load()
+}
+
 // database plays an app with `hold: sync`.
 type database struct {
 	r   *rig
@@ -198,6 +202,35 @@ func TestBytesWaitForAWriteThatSyncedByItself(t *testing.T) {
 		r.syncedWrite()
 		r.primary.Stop()
 		db.expect(db.show(), "failed")
+	})
+}
+
+func TestBytesWaitForASyncThatASignalInterrupted(t *testing.T) {
+	withRig(t, func(r *rig) {
+		db := r.startWithUncommittedWrite()
+		db.app.interruptions.Add(1)
+		first, second := db.show(), db.show()
+		db.expect(first, "held")
+		db.expect(second, "held")
+		r.releaseCommits()
+		db.expect(first, "passed")
+		db.expect(second, "passed")
+
+		r.holdCommits()
+		db.write()
+		db.expect(db.show(), "passed")
+		r.releaseCommits()
+	})
+}
+
+func TestBytesWaitForAQuorumWhereSyncsCannotBeHeld(t *testing.T) {
+	withRig(t, func(r *rig) {
+		db := r.startWithUncommittedWrite()
+		db.app.syncsAreUnheld.Store(true)
+		shown := db.show()
+		db.expect(shown, "held")
+		r.releaseCommits()
+		db.expect(shown, "passed")
 	})
 }
 

@@ -165,8 +165,10 @@ func (s *Sandbox) BareLauncher(r release.Release, kind string) app.Launcher {
 	l := app.Launcher{
 		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Tenant: s.Tenant, Spool: s.Spool,
 		Output: s.Output.From(kind), Primary: kind == Primary, Parsers: &s.parsers,
-		HoldSyncs: kind == Primary && r.Spec.HoldsSyncs(), FindGate: s.FindGate, Service: s.Service.Name,
+		FindGate: s.FindGate, Service: s.Service.Name,
 	}
+	// Where a signal could end a held sync unnoticed, the primary holds the app's output instead.
+	l.HoldSyncs = kind == Primary && r.Spec.HoldsSyncs() && container.CheckHeldSyncs() == nil
 	if len(r.Spec.Uses) > 0 {
 		l.Carry = s.Carrier(r.Spec.Uses)
 	}

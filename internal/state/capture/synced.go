@@ -7,11 +7,12 @@ package capture
 import "github.com/driftwell/driftwell/internal/state/volume"
 
 // OnSyncedWrite has report called before any write that syncs returns, once a cut would find its bytes.
-// It may be called for other writes to the same file too. It must not wait for a cut.
+// It may be called for other writes too. It must not wait for a cut.
 func (m *Mount) OnSyncedWrite(report func()) { m.fs.onSyncedWrite.Store(&report) }
 
-// ExpectSyncedWrite treats a file that is open for writing as if it had been opened with O_DSYNC.
-func (m *Mount) ExpectSyncedWrite(inode uint64) { m.fs.expectSyncedWrites(volume.Inode(inode)) }
+// ExpectSyncedWrites treats every file as if it had been opened with O_DSYNC, from now on. Nothing says which file
+// such a write is for: an overlay shows another inode number, and another thread can replace the descriptor.
+func (m *Mount) ExpectSyncedWrites() { m.fs.anyWriteMaySync.Store(true) }
 
 // expectSyncedWrites holds until the file's last writable handle is released.
 func (fs *fileSystem) expectSyncedWrites(inode volume.Inode) {
@@ -20,7 +21,7 @@ func (fs *fileSystem) expectSyncedWrites(inode volume.Inode) {
 
 func (fs *fileSystem) reportIfSynced(inode volume.Inode) {
 	if report := fs.onSyncedWrite.Load(); report != nil {
-		if n, _ := fs.nodes.get(inode); n.syncsWrites {
+		if n, _ := fs.nodes.get(inode); n.syncsWrites || fs.anyWriteMaySync.Load() {
 			(*report)()
 		}
 	}

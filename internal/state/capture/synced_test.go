@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAWriteThatSyncsIsReportedBeforeItReturns(t *testing.T) {
@@ -40,13 +39,16 @@ func TestAWriteThatSyncsIsReportedBeforeItReturns(t *testing.T) {
 
 func TestAFileCanBeExpectedToSyncAfterItWasOpened(t *testing.T) {
 	t.Parallel()
-	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
-	var reported atomic.Bool
-	p.OnSyncedWrite(func() { reported.Store(true) })
-	p.must(create(0, "f"))
-	p.ExpectSyncedWrite(uint64(testkit.Must(p.head.Lookup(volume.RootInode, "f")).Inode))
-	p.must(call{Op: "write", Len: volume.BlockSize, Seed: 1}, call{Op: "fsync"})
-	if !reported.Load() {
-		t.Error("its writeback was not reported")
+	for place, enter := range map[string]call{"state": {Op: "statfs"}, "image": {Op: "overlay", Path: makeImage(t)}} {
+		p := startPrimary(t, newVolume(t, volume.Options{}), withLayers)
+		var reported atomic.Bool
+		p.must(enter, create(0, "edited"))
+		p.commit()
+		p.OnSyncedWrite(func() { reported.Store(true) })
+		p.ExpectSyncedWrites()
+		p.must(call{Op: "write", Len: volume.BlockSize, Seed: 1}, call{Op: "fsync"})
+		if !reported.Load() {
+			t.Errorf("the writeback of a file of the %s was not reported", place)
+		}
 	}
 }

@@ -104,6 +104,8 @@ func run(verb, arg string) {
 		fmt.Println(os.Getpid(), os.Getuid(), os.Getgid(), dir, host, len(devices))
 	case "sync-by":
 		syncBy(arg)
+	case "sync-amid-signals":
+		syncAmidSignals(arg)
 	case "take-signal":
 		takeSignal(arg)
 	case "parent": // is sent some signals, and those of its entries in /proc that open are listed
