@@ -203,6 +203,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A cut interrupted the app's calls](a-cut-interrupted-the-apps-calls.md)
 - [A signal ended a held sync](a-signal-ended-a-held-sync.md)
 - [A synced write to a file of the image was lost](a-synced-write-to-a-file-of-the-image-was-lost.md)
+- [A disposable file lost changes in a service without readers](a-disposable-file-lost-changes-without-readers.md)
 - [A rename detached a mount](a-rename-detached-a-mount.md)
 - [A backup held part of a write](a-backup-held-part-of-a-write.md)
 - [A lock that died during a write passed for one that was released](a-lock-that-died-during-a-write-passed-for-released.md)

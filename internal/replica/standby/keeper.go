@@ -110,7 +110,8 @@ type mount struct {
 func (m *mount) suits(options capture.Options) bool {
 	return m.options.Locks == options.Locks && m.options.LayersDir == options.LayersDir &&
 		m.options.Litter == options.Litter && slices.Equal(m.options.Disposable, options.Disposable) &&
-		slices.Equal(m.options.StateDirs, options.StateDirs)
+		slices.Equal(m.options.StateDirs, options.StateDirs) &&
+		m.options.FlushesDisposable == options.FlushesDisposable
 }
 
 // NewKeeper returns a Keeper that is not standing by. It must be closed before the volume is.

@@ -62,6 +62,8 @@ func (s *Store) mountOptions(declared spec.Spec) capture.Options {
 	return app.ForLayers(declared, capture.Options{
 		Locks: declared.WatchesLocks(), Disposable: declared.Disposable, OverdraftBytes: capture.UsualOverdraftBytes,
 		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger, IsUncut: s.dozes.Load,
+		// Without readers nothing else depends on that list, so nothing would show that it names a file with data.
+		FlushesDisposable: !declared.RunsReaders(),
 	})
 }
 

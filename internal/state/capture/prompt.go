@@ -125,7 +125,7 @@ func (m *Mount) isListStale() bool {
 // and has not been renamed since it was found.
 func (m *Mount) canCopy(f flusher.File) bool {
 	fs, inode := m.fs, volume.Inode(f.Node)
-	if m.copying.hasFailed() || fs.full.Load() {
+	if fs.opts.FlushesDisposable || m.copying.hasFailed() || fs.full.Load() {
 		return false
 	}
 	if !fs.log.cannotLog(inode) || !fs.isDisposable(inode) {

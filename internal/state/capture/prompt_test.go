@@ -42,6 +42,17 @@ func TestAPromptCutLeavesOutOnlyWhatIsDisposableNow(t *testing.T) {
 	}
 }
 
+func TestAPromptCutHasADisposableFileThatIsToBeFlushed(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{Disposable: []string{"shm"}, FlushesDisposable: true})
+	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
+	p.commit()
+	p.must(call{Op: "store", Slot: 1, Text: "new"})
+	check(t, p.CutPromptly(t.Context(), p, func() error { return sealAndCommit(p.volume, p.head) }))
+	if got, err := readFile(p.head, "shm"); string(got) != "new" {
+		t.Errorf("it has %q, %v", got, err)
+	}
+}
+
 func TestAPromptCutTakesALockForHeldUntilACutHasListedNone(t *testing.T) {
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true})
 	expect := func(cut func(context.Context, Freezer, func() error) error, want bool) {
