@@ -76,7 +76,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk [returns only if its own log or a replaced copy has the room](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** It cannot catch up with a state that has shrunk.
   A fast writer may still fill a replica's disk while its replacement is being copied. Images, spool and queue [still have fixed reserves](disk-account.md).
-- **A killed write's bytes can vanish if the kernel sent it through its cache [with no word](bugs/a-failed-write-stayed-in-the-cache.md#open-calls):** `TestAKilledWriteThatGaveNoWordIsNoticed`.
+- **A killed write's bytes can vanish if the kernel sent it through its cache [with no word](bugs/a-failed-write-stayed-in-the-cache.md#open-calls):** `TestAKilledWriteThatGaveNoWordIsNoticed`. That is left only where the tracepoint `fuse_request_send` cannot be used. To try: read the types of a FUSE module too.
 - **A killed write to a set-ID file restarts the primary,** which the tests at d08790f1 did not allow: `TestAKilledWriteToASetIDFileNeedsNoRestart`. Without the restart [its bytes can vanish](bugs/a-failed-write-stayed-in-the-cache.md#open-calls).
 - **A stat can meet the old ctime of a renamed directory, or of a symlink, pipe or socket that has lost one of several names:** `TestTheKernelHasTheNewCtime`. [The fix for other files](bugs/a-stat-met-attributes-that-were-half-stored.md) makes work that changes many names take up to twice as long.
 - **By reading, a rename can still [detach a mount beneath the directory](bugs/a-rename-detached-a-mount.md).**

@@ -70,4 +70,12 @@ So the two tests that kill such a writer now allow a restart there, and nowhere 
 The restart is a known issue, and `TestAKilledWriteToASetIDFileNeedsNoRestart` keeps both strict checks as expected failures.
 
 **Left, by reading.** Two writes come through the cache with no word before their first request: a direct one that a store races, and one that waits for the file while another call clears its bit.
-The tracepoint `fuse_request_send` would give each request's opcode and number, on the kernels that have it. That was not built.
+
+## The kernel's word
+
+A BPF program at the tracepoint `fuse_request_send` now notes each thread that queues a write through the cache, and the mount removes the note as the request arrives (`capture/unanswered`).
+A note that a killed thread has left names such a write exactly, so it needs no word beforehand, and a killed reader or direct writer still restarts nothing.
+It needs Linux 6.12 with FUSE built in, and has run only on 7.3. Other kernels have only the open calls.
+
+It begins at a node's first set-ID or `O_DIRECT` file, whose open waits while the kernel's types are read. From then on each FUSE request of the machine runs the program. Neither was timed.
+`TestTheKernelTellsOfAKilledWriteThatGaveNoWord` erases the open call of a killed write, and does not stage either race.

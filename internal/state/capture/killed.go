@@ -7,6 +7,9 @@ package capture
 // A withdrawn request says neither what it was nor whose. But the thread of such a write has made itself known. It has
 // asked to clear a file's set-ID bits, or its direct write has fallen short. Its call is open from then until its last
 // bytes arrive, and a cut fails if some request was withdrawn and the thread of an open call has been killed.
+//
+// A race can send a write through with no such word: a store that keeps a direct write from dropping a page, or another
+// call that clears the set-ID bit first. So the cut also asks package unanswered, on the kernels where that works.
 
 import (
 	"errors"
@@ -21,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/procstat"
+	"github.com/driftwell/driftwell/internal/state/capture/unanswered"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -136,11 +140,34 @@ func (o *openCalls) forget(ended map[uint32]*openCall) {
 	})
 }
 
+// watchUnanswered begins the watch, once. Most apps never have a file that can be written through.
+func (fs *fileSystem) watchUnanswered() {
+	fs.beginsUnanswered.Do(func() {
+		watch, err := unanswered.NewWatch(fs.device)
+		if err != nil {
+			fs.opts.Logger.Debug("the kernel cannot tell which withdrawn requests were writes", "error", err)
+		}
+		fs.unanswered.Store(watch)
+	})
+}
+
 // failIfAWriteWasKilled follows the finding that some request was withdrawn.
 func (m *Mount) failIfAWriteWasKilled() error {
+	unarrived, err := m.fs.unanswered.Load().Writers()
+	if err != nil {
+		m.fs.fail(fmt.Errorf("look for withdrawn writes: %w", err))
+		return m.fs.err()
+	}
+	writers := map[uint32]volume.Inode{}
+	for thread, node := range unarrived {
+		writers[thread] = volume.Inode(node)
+	}
 	for thread, call := range m.fs.openCalls.list() {
+		writers[thread] = call.inode
+	}
+	for thread, inode := range writers {
 		if procstat.Killed(int(thread)) {
-			m.fs.fail(fmt.Errorf("save %s: %w", m.fs.describe(call.inode), errKilledWrite))
+			m.fs.fail(fmt.Errorf("save %s: %w", m.fs.describe(inode), errKilledWrite))
 			return m.fs.err()
 		}
 	}

@@ -41,6 +41,7 @@ func hasSetID(attr volume.Attr) bool {
 // expectWriteThrough holds until a cut has found the file with no writable handle.
 func (fs *fileSystem) expectWriteThrough(inode volume.Inode) {
 	if !fs.opts.Follow {
+		fs.watchUnanswered()
 		fs.nodes.withNode(inode, func(*node) { fs.nodes.writtenThrough[inode] = true })
 	}
 }

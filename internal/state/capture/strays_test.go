@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/procstat"
+	"github.com/driftwell/driftwell/internal/state/capture/unanswered"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -229,7 +230,7 @@ func TestAKillThatLeavesNoStraysRestartsNoPrimary(t *testing.T) {
 }
 
 // The kernel sends a direct write through its cache if a store keeps it from dropping a page. This shows that the
-// mount would have no word of that, and does not stage the race.
+// mount would have no word of that where package unanswered does not work, and does not stage the race.
 func TestAKilledWriteThatGaveNoWordIsNoticed(t *testing.T) {
 	t.Parallel()
 	if testkit.KnownBug(t, "would go unnoticed") {
@@ -242,6 +243,35 @@ func TestAKilledWriteThatGaveNoWordIsNoticed(t *testing.T) {
 	if len(p.fs.openCalls.list()) == 0 {
 		t.Error("a kill in the next write would go unnoticed")
 	}
+}
+
+// No race is staged. The write is to a set-ID file, and the mount is made to forget the word that it had of that.
+func TestTheKernelTellsOfAKilledWriteThatGaveNoWord(t *testing.T) {
+	t.Parallel()
+	const sizeBytes, maxKills = 8 << 10, 3000
+	p, r := startWithSetIDFile(t, withLog(t, Options{}), 0o2666, sizeBytes), newRand(t) // Older kernels keep no strays.
+	if _, err := unanswered.NewWatch(p.fs.device); err != nil {
+		t.Skip(err)
+	}
+	read := call{Op: "read", Len: sizeBytes}
+	for range maxKills {
+		p.must(read)
+		write := call{Op: "write", Len: sizeBytes, Seed: r.Uint64()}
+		p.killInQueue(r, call{Op: "open", Path: "f", Flags: os.O_RDWR}, write)
+		p.fs.openCalls.forget(p.fs.openCalls.list())
+		hasStrays := p.must(read).Text != checksum(testkit.Must(readFile(p.head, "f")))
+		p.must(call{Op: "evict"})
+		committed := p.cutAfterKill()
+		if hasStrays && committed {
+			t.Fatal("bytes that the app has read have vanished")
+		} else if hasStrays {
+			return
+		} else if !committed {
+			p = p.restart()
+			p.must(create(0, "f"))
+		}
+	}
+	t.Fatal("no kill has left strays")
 }
 
 // A client hears from the app only through a cut. So no cut may follow the vanishing of bytes that the app has read.
