@@ -274,11 +274,13 @@ func TestAStateThatIsPastAllSpareRoomCanMakeItsPidFileAgain(t *testing.T) {
 	p.stop()
 	v.SetQuota(1 << 20)
 	p = startPrimary(t, v, opts)
-	before, _, _ := p.head.Usage()
+	pid := testkit.Must(p.head.Lookup(volume.RootInode, "pid"))
 	p.must(call{Op: "unlink", Path: "pid"})
-	for used := before; used == before; used, _, _ = p.head.Usage() { // the kernel lets go of it a moment later
+	eventually(t, "the kernel lets go of it", func() bool { // Until then only its name's room is free.
+		_, err := p.head.GetAttr(pid.Inode)
 		p.commit()
-	}
+		return err != nil
+	})
 	p.must(makePid...)
 	p.commit()
 }
