@@ -11,4 +11,4 @@ FUSE looks that name up again, the lookup fails, and the overlay reports `ESTALE
 
 **Cost.** The overlay has one switch for its own use and the app's, so apps lose `O_TMPFILE` in the layer. They had it only from Linux 6.10 on, and one that was given a name did not work.
 
-**Test.** `TestALayerHasNoTemporaryFiles` checks the refusal, and that copies are made under a name. Only an older kernel shows the `ESTALE` itself.
+**Test.** `TestALayerHasNoTemporaryFiles` checks the refusal, and that copies are made under a name. Only an older kernel shows the `ESTALE` itself. The steps that first showed it now succeed in a guest with Linux 6.1.170.
