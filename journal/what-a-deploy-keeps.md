@@ -22,7 +22,7 @@ Docker makes a new container when a variable changes. A layer may hold data, so 
 
 | A file | What happens |
 |---|---|
-| that both fresh starts write alike, or that neither writes | It stays, unless it has an old secret. |
+| that both fresh starts write alike, or that neither writes | It stays, unless it has an old secret, or is a file of the image that has gained another old value. |
 | that the new release's start renews by itself | It stays. |
 | that is just as the old release's fresh start writes it | It gets the bytes on which two fresh starts of the new release agree. |
 | any other | The release is refused. |

@@ -159,7 +159,7 @@ func TestARollbackBringsBackNoOldCacheBesideNewerData(t *testing.T) {
 func TestNewSettingsReachTheFilesIntoWhichAStartFillsThem(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
-	spec := c.Extended(drawerSpec(), map[string]string{"etc/app.conf": "token=@TOKEN@"})
+	spec := c.Extended(drawerSpec(), map[string]string{"etc/app.conf": "token=@TOKEN@", "etc/late.conf": ""})
 	spec = spec.WithEnv("TEMPLATE", "/etc/app.conf", "STAMP", "/stamp")
 	s := c.Deploy(spec.WithEnv("TOKEN", "first"), "--primary", "london")
 	s.Expect("200", "london-1", "PUT /file/uploads/a", "saved")
@@ -171,6 +171,12 @@ func TestNewSettingsReachTheFilesIntoWhichAStartFillsThem(t *testing.T) {
 	expect("a new variable", "second")
 	c.Run("rollback", s.Name)
 	expect("a rollback", "first")
+
+	const filledInLater = "PUT /file/etc/late.conf"
+	c.Deploy(spec.WithEnv("TOKEN", "second"))
+	s.Expect("200", "london-1", filledInLater, "token=second")
+	expectRefusal(c, deployArgs(c, spec.WithEnv("TOKEN", "another")), "into /etc/late.conf, and")
+	s.Expect("200", "london-1", filledInLater, "")
 
 	withSecret := func(spec rig.Spec, token string) []string {
 		file := filepath.Join(t.TempDir(), "env")

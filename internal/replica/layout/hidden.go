@@ -20,6 +20,19 @@ const maxNamed, maxListed = 10, 500
 // Spare reports whether an entry of a layer, which has that content, holds no data.
 type Spare func(layers.File, layers.Content) bool
 
+// ContentOf returns the content by which an entry is spared.
+func ContentOf(view *volume.View, file layers.File) (layers.Content, error) {
+	content, err := layers.ContentIn(view, file.InVolume())
+	if err != nil {
+		return content, err
+	}
+	at, err := root{view, &image.Image{}, file.Layer}.at(file.Path)
+	if at.isDir() && at.hidesImage {
+		content = content.Emptied()
+	}
+	return content, err
+}
+
 func spareNone(layers.File, layers.Content) bool { return false }
 
 // Entry is something that a container has done to its root: a file that it has written or removed, or a directory
@@ -138,7 +151,7 @@ func (s *search) below(tops ...string) error {
 		if !differs || err != nil {
 			return err
 		}
-		if content, err := layers.ContentIn(s.from.view, file.InVolume()); err == nil && s.isElsewhere(entry, content) {
+		if content, err := ContentOf(s.from.view, file); err == nil && s.isElsewhere(entry, content) {
 			return nil
 		}
 		s.found = append(s.found, entry)

@@ -102,6 +102,19 @@ func TestDataUnderALittersNameHoldsUpANewImage(t *testing.T) {
 	}
 }
 
+func TestAStartThatOnlyUsesADirectoryDoesNotExcuseEmptyingIt(t *testing.T) {
+	c, view := changeOn(t, "", "", "new", oldUpper+"srv/pid")
+	_, fresh := changeOn(t, "", "", "new", oldUpper+"srv/pid")
+	testkit.Check(t, view.EditXattrs(testkit.Must(layers.Find(view, oldUpper+"srv")).Inode, 1,
+		func(all map[string]string) error { all[overlayXattrs+"opaque"] = "y"; return nil }))
+	isRemade := func(file layers.File, content layers.Content) bool {
+		return testkit.Must(ContentOf(fresh, file)) == content
+	}
+	if hidden := fmt.Sprint(testkit.Must(c.Hidden(view, isRemade))); hidden != "[/srv]" {
+		t.Errorf("%s is hidden", hidden)
+	}
+}
+
 func TestTheLinesOfARefusalLetTheDeployThrough(t *testing.T) {
 	many := []string{oldUpper + "app.pid", oldUpper + "odd, name/a", oldUpper + "srv/removed!", oldUpper + "var/a"}
 	for i := range 80 {

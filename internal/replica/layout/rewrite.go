@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
+	"syscall"
 
 	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -73,6 +75,24 @@ func (c Change) EachKept(view *volume.View, container string, visit func(layers.
 		}
 		return visit(file, attr)
 	})
+}
+
+// Original returns the first bytes of the old image's file that one of a layer's hides, or false if there is none.
+func (c Change) Original(file layers.File, maxBytes int64) ([]byte, bool) {
+	img, err := c.OldImage.OfContainer(c.Old, file.Container)
+	if err != nil {
+		return nil, false
+	}
+	if at, err := (root{image: img}).at(file.Path); err != nil || at.kind != syscall.S_IFREG {
+		return nil, false
+	}
+	original, err := os.OpenFile(img.Root+file.Path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // It may be a pipe.
+	if err != nil {
+		return nil, false
+	}
+	defer func() { _ = original.Close() }() // it was only read
+	text, err := io.ReadAll(io.NewSectionReader(original, 0, maxBytes))
+	return text, err == nil
 }
 
 // KeepsAny reports whether [Change.EachKept] would visit a file.

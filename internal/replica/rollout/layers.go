@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/layout"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -47,11 +48,11 @@ func pastOf(h release.History, pending release.Release) layout.Past {
 	current, next, wasForced, isRecent := h.Current(), pending, false, true
 	for _, r := range slices.Backward(h) {
 		hasServed := r.State == release.Current || r.State == release.Superseded
-		isRecent = isRecent && (!hasServed || r.ImageDigest == current.ImageDigest)
+		isRecent = isRecent && (!hasServed || hasLayersOf(current, r))
 		switch {
 		case !hasServed && isRecent:
 			past.Tried = r.Time
-		case hasServed && r.ImageDigest == pending.ImageDigest && r.Spec.Layered:
+		case hasServed && hasLayersOf(r, pending):
 			past.Left, past.WasVetted = next.Time, !wasForced
 			return past
 		case hasServed:
@@ -59,6 +60,15 @@ func pastOf(h release.History, pending release.Release) layout.Past {
 		}
 	}
 	return past
+}
+
+// hasLayersOf reports whether a release surely has every layer that another has.
+func hasLayersOf(r, other release.Release) bool {
+	isLacking := func(c spec.Sidecar) bool {
+		own := r.Spec.Container(c.Name)
+		return other.Spec.HasLayer(c) && (own.Name != c.Name || !r.Spec.HasLayer(own))
+	}
+	return r.ImageDigest == other.ImageDigest && !slices.ContainsFunc(other.Spec.Containers(), isLacking)
 }
 
 // noChange is for a rehearsal of the current release.
@@ -127,7 +137,7 @@ func (r *Rollout) vetBesideFreshStart(check layerCheck, view *volume.View, verdi
 	current := r.history().Current()
 	_, fault = r.afterStart(current, afresh(noChange(current)), func(started *volume.View) error {
 		verdict = check.vetSparing(view, func(file layers.File, content layers.Content) bool {
-			check.remade[file], _ = layers.ContentIn(started, file.InVolume()) // what cannot be read equals nothing
+			check.remade[file], _ = layout.ContentOf(started, file) // what cannot be read equals nothing
 			return check.remade[file] == content
 		})
 		return nil

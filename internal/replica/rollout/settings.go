@@ -22,7 +22,7 @@ import (
 const (
 	// minSoughtBytes keeps a search from finding a short value by chance.
 	minSoughtBytes = 6
-	// maxSearchedBytes is the size of the largest file that is searched for an old secret, unless a start writes it.
+	// maxSearchedBytes is the size of the largest file that is searched for an old value, unless a start writes it.
 	maxSearchedBytes = 1 << 20
 	// maxRewrittenBytes bounds the memory for the new forms of files.
 	maxRewrittenBytes = 128 << 20
@@ -71,8 +71,8 @@ type suspect struct {
 	// fresh is as a fresh start of the new release writes it. isRepeated says that a second one does the same.
 	fresh      layout.Copy
 	isRepeated bool
-	// holdsOldSecret is true of the live file.
-	holdsOldSecret bool
+	// oldValues are the old settings that the live file has.
+	oldValues [][]byte
 	// isReached says that a start of the new release on the live file leaves no sign of the old settings.
 	isReached bool
 }
@@ -83,9 +83,9 @@ type refresh struct {
 	pending release.Release
 	change  layout.Change
 	// containers have other settings than before, and some file in a layer that they keep.
-	containers            []string
-	oldSecrets, newValues [][]byte
-	suspects              map[layers.File]*suspect
+	containers                       []string
+	oldSecrets, oldValues, newValues [][]byte
+	suspects                         map[layers.File]*suspect
 }
 
 // rewritesFor returns the files that must be replaced for a release's settings to reach its containers. Its error is an
@@ -138,6 +138,7 @@ func (f *refresh) compareSettings(live *volume.View) error {
 			return err
 		} else if keeps {
 			f.containers = append(f.containers, c.Name)
+			f.oldValues = append(f.oldValues, valuesBeyond(had.values(), has.values())...)
 			f.newValues = append(f.newValues, valuesBeyond(has.values(), had.values())...)
 		}
 	}
@@ -153,7 +154,7 @@ func (f *refresh) eachKept(view *volume.View, visit func(layers.File, volume.Att
 	return nil
 }
 
-// findSuspects finds the live files that hold an old secret, or that a fresh start of the old release writes.
+// findSuspects finds the live files that hold an old value, or that a fresh start of the old release writes.
 // A file that is too large to compare is taken for data.
 func (f *refresh) findSuspects(live *volume.View) error {
 	note := func(file layers.File) *suspect {
@@ -161,15 +162,17 @@ func (f *refresh) findSuspects(live *volume.View) error {
 		if err != nil || has.Content == (layers.Content{}) {
 			return nil
 		}
-		return &suspect{live: has.Content, holdsOldSecret: holdsAny(has.Bytes, f.oldSecrets)}
+		return &suspect{live: has.Content, oldValues: f.oldValuesIn(file, has.Bytes)}
 	}
 	err := f.eachKept(live, func(file layers.File, attr volume.Attr) error {
-		if len(f.oldSecrets) == 0 {
+		if len(f.oldSecrets)+len(f.oldValues) == 0 {
 			return fs.SkipAll
-		} else if attr.Size > maxSearchedBytes {
+		}
+		_, inImage := f.change.Original(file, 0)
+		if attr.Size > maxSearchedBytes || !inImage && len(f.oldSecrets) == 0 {
 			return nil
 		}
-		if s := note(file); s != nil && s.holdsOldSecret {
+		if s := note(file); s != nil && len(s.oldValues) > 0 {
 			f.suspects[file] = s
 		}
 		return nil
@@ -190,13 +193,27 @@ func (f *refresh) findSuspects(live *volume.View) error {
 	return err
 }
 
+// oldValuesIn finds old secrets in any file. Other values are common words, and count only where they have been put
+// into a file of the image. A start that first calls out does that too late for a private one to show it.
+func (f *refresh) oldValuesIn(file layers.File, text []byte) [][]byte {
+	isAbsent := func(value []byte) bool { return !bytes.Contains(text, value) }
+	found := slices.DeleteFunc(slices.Clone(f.oldSecrets), isAbsent)
+	original, inImage := f.change.Original(file, maxSearchedBytes)
+	for _, value := range f.oldValues {
+		if inImage && !isAbsent(value) && !bytes.Contains(original, value) {
+			found = append(found, value)
+		}
+	}
+	return found
+}
+
 // startAfresh clears the files that the new release writes just as the old one does.
 func (f *refresh) startAfresh() (started bool, _ error) {
 	leftBytes := maxRewrittenBytes
 	return f.afterStart(f.pending, afresh(f.change), func(view *volume.View) error {
 		for file, s := range f.suspects {
 			fresh, err := layout.CopyOf(view, file)
-			if err == nil && fresh.Content == s.old && !s.holdsOldSecret {
+			if err == nil && fresh.Content == s.old && len(s.oldValues) == 0 {
 				delete(f.suspects, file)
 			} else if err == nil && len(fresh.Bytes) <= leftBytes {
 				s.fresh, leftBytes = fresh, leftBytes-len(fresh.Bytes)
@@ -210,7 +227,7 @@ func (f *refresh) startOnLive() (started bool, _ error) {
 	return f.afterStart(f.pending, f.change, func(view *volume.View) error {
 		for file, s := range f.suspects {
 			if after, err := layout.CopyOf(view, file); err == nil {
-				s.isReached = s.isReachedIn(after, f.oldSecrets, f.newValues)
+				s.isReached = s.isReachedIn(after, f.newValues)
 			}
 		}
 		return nil
@@ -218,15 +235,15 @@ func (f *refresh) startOnLive() (started bool, _ error) {
 }
 
 // isReachedIn judges the file as the new release's start has left it. One that each start changes, as it does a log,
-// passes unless it has an old secret, or lacks a new value that a fresh start puts there.
-func (s *suspect) isReachedIn(after layout.Copy, oldSecrets, newValues [][]byte) bool {
+// passes unless it still has an old value, or lacks a new value that a fresh start puts there.
+func (s *suspect) isReachedIn(after layout.Copy, newValues [][]byte) bool {
 	isMissed := func(value []byte) bool {
 		return bytes.Contains(s.fresh.Bytes, value) && !bytes.Contains(after.Bytes, value)
 	}
-	if after.Content == s.fresh.Content { // The old secret may be a word that it always has.
+	if after.Content == s.fresh.Content { // An old value may be a word that it always has.
 		return true
 	}
-	return after.Content != s.live && !holdsAny(after.Bytes, oldSecrets) && !slices.ContainsFunc(newValues, isMissed)
+	return after.Content != s.live && !holdsAny(after.Bytes, s.oldValues) && !slices.ContainsFunc(newValues, isMissed)
 }
 
 // mayBeRewritten reports whether a file is in the way, and holds nothing but what a start has put there.

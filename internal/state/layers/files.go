@@ -106,6 +106,12 @@ type Content struct {
 	sum  [sha256.Size]byte
 }
 
+// Emptied returns the content of a directory that hides the image's files, given that of one which does not.
+func (c Content) Emptied() Content {
+	c.sum = [sha256.Size]byte{}
+	return c
+}
+
 func contentOf(mode uint32, bytes io.Reader) (Content, error) {
 	hash := sha256.New()
 	_, err := io.Copy(hash, bytes)
