@@ -36,7 +36,8 @@ func addRolloutFlags(cmd *cobra.Command) *admin.Rollout {
 	// Off by default, since a release with a wrong `state` would serve from an empty store. It gets past a false alarm, so use it if
 	// the app only opens its files later, or the change of directories is meant. No gain was measured. See journal/wrong-state.md.
 	cmd.Flags().BoolVar(&rollout.Force, "force", false,
-		"let the release serve even if its app seems to ignore the existing state, or its spec gives up a state directory")
+		"let the release serve even if its app seems to ignore the existing state, its spec gives up a state "+
+			"directory, or files outside state would stay behind, come back or keep old settings")
 	return &rollout
 }
 
