@@ -28,6 +28,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### Former members
 
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so. Voters that have restarted [wait for it too](bugs/voters-wait-for-the-catalog.md).
+- [A true `node vouch` can fail](bugs/a-true-word-failed-after-a-voters-return.md) if a voter is lost as another returns.
 - [A crash can defeat a passing vote's rescue](bugs/a-crash-elsewhere-defeated-a-passing-votes-rescue.md).
 
 ### Recoveries and the catalog

@@ -921,3 +921,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An upload that was damaged in the spool was acknowledged](a-damaged-upload-was-acknowledged.md)
 - [A restored memory went unnoticed if its peers had restarted (partly open)](a-restored-memory-went-unnoticed.md)
 - [A release without a layer lost its files in silence](a-release-without-a-layer-lost-files-in-silence.md)
+- [A true `node vouch` failed if a voter was lost as another returned (open)](a-true-word-failed-after-a-voters-return.md)

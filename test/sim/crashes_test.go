@@ -330,6 +330,24 @@ func (s *scene) vouchFor(nodes []*node, off ...*node) {
 	})
 }
 
+// The leader takes the returning voter's vote in order to give it a new ID, and only the lost voter could commit that.
+func TestAWordCountsAVoterThatReturnedAsAnotherWasLost(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the group did not go on by the operator's word") {
+		return
+	}
+	s := newNearScene(t, 1)
+	s.witness.powerOff()
+	s.expectWritesAgain()
+	s.stall(s.backup, s.primary, time.Minute)
+	s.witness.boot()
+	s.until("begin to admit the witness", func() bool { return s.Counts["replaced"] > 0 })
+	s.backup.powerOff()
+	s.wait(5 * time.Second)
+	s.vouchFor([]*node{s.primary, s.witness}, s.backup)
+	s.expectWritesAgain()
+}
+
 func TestAWordIsRefusedForALogBelowItsMinimum(t *testing.T) {
 	t.Parallel()
 	s := newNearScene(t, 1)
