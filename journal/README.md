@@ -62,6 +62,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Erasing](erasing.md) | What may a node erase when it learns of a deletion late? |
 | [Liveness](liveness.md) | How do nodes connect, and notice a death? |
 | [Packet loss](packet-loss.md) | Which congestion control is right both with loss and without, and what keeps a lost packet from delaying others? |
+| [Shared disks](shared-disks.md) | What keeps many services, or many repairs, from filling one disk together? |
 | [Full links](full-links.md) | How does a node tell a link that an app has filled from a dead peer? |
 | [Noisy hosts](noisy-hosts.md) | What should leave a starved machine, and when: its vote, its primary or its copy? |
 | [Stolen time and load](stolen-time.md) | What does an idle machine show of how its host will treat it at the peak? |

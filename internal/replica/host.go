@@ -124,6 +124,7 @@ func (h *Host) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { h.keepTime(ctx) })
 	background.Go(func() { h.keepRations(ctx) })
+	background.Go(func() { h.KeepTellingOfLowDisk(ctx, h.allMembers) })
 	background.Go(func() { h.Health.Run(ctx) })
 	background.Go(func() { h.Balancer.Run(ctx) })
 	background.Go(func() { h.keepScrubbing(ctx) })

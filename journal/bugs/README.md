@@ -889,6 +889,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A full link was taken for a death](a-full-link-was-taken-for-a-death.md)
 - [A passing shortage left its mark](a-passing-shortage-left-its-mark.md)
 - [One node's stop ended another](one-nodes-stop-ended-another.md)
+- [Small services filled a disk together](small-services-filled-a-disk-together.md)
+- [Repairs overfilled the last voter](repairs-overfilled-the-last-voter.md)
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
 - [Instances inherited a command's consent](instances-inherited-consent.md)

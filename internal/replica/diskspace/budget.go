@@ -44,6 +44,9 @@ const (
 	// runningBytes allows for the writes that were running when others were first refused.
 	runningBytes = WriteReserveBytes - FloorBytes
 
+	// deleteLogBytes is how much longer than other writes a DELETE is taken, when other members' disks bound the log.
+	deleteLogBytes = 16 << 20
+
 	// A service gives way earlier by a quarter of its state, up to this much, so that
 	// the one that fills a disk is stopped while the small ones still have room.
 	maxHeadroomBytes = 512 << 20
@@ -74,6 +77,9 @@ type Budget struct {
 	LimitBytes func() int64
 	// Growth is used while the member leads. It outlasts a leader's sleep.
 	Growth Growth
+	Shares Shares
+	// Account is the node's. It may be nil.
+	Account *Account
 
 	overdrawnBytes atomic.Int64
 	// refusedBytes is the body of the last write for which the disk had no room, until it has.
@@ -174,14 +180,18 @@ func (r *Budget) ArchiveBytes(freeBytes int64) int64 {
 
 // ForWrite returns why a request should be refused, or nil.
 func (r *Budget) ForWrite(d Demand) error {
-	switch pinned := r.pinned.Load(); {
+	logBytes, pinned := r.LogBytes(), r.pinned.Load()
+	if d.Class == Delete && (pinned != nil || r.capacityBytes.Load() > 0) {
+		logBytes -= deleteLogBytes
+	}
+	switch {
 	case !d.Fits(r.FreeBytes()):
 		if d.BodyBytes > 0 && d.BodyBytes <= usualBodyBytes {
 			r.refusedBytes.Store(d.BodyBytes)
 		}
 		return ErrDiskFull
 	case d.Class == Delete && Room(Write, r.FreeBytes(), 0) < 0: // The disk's need comes before the log's limit.
-	case r.LogBytes() > r.fullLogBytes(), pinned != nil && r.LogBytes() > pinned.fullBytes:
+	case logBytes > r.fullLogBytes(), pinned != nil && logBytes > pinned.fullBytes:
 		return errLogFull
 	}
 	return nil
@@ -233,9 +243,10 @@ func (r *Budget) ForEntry(bytes int) error {
 	if Room(Entry, r.FreeBytes(), 0) >= 0 {
 		r.overdrawnBytes.Store(0)
 		r.refusingSince.Store(nil)
+		r.Account.repay()
 		return nil
 	}
-	if r.overdrawnBytes.Add(int64(bytes)) <= overdraftBytes {
+	if r.overdrawnBytes.Add(int64(bytes)) <= overdraftBytes && r.Account.overdraw(bytes) {
 		return nil
 	}
 	r.refusingSince.CompareAndSwap(nil, new(time.Now()))

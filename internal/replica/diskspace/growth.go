@@ -61,6 +61,13 @@ func (g *Growth) NoteSize(stateBytes int64) {
 	}
 }
 
+// UsualBodyBytes returns the size of the last request, as far as its refusal is a reason to move a copy.
+func (g *Growth) UsualBodyBytes() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.usualWrite(0).BodyBytes
+}
+
 func (g *Growth) usualWrite(stateBytes int64) Demand {
 	return Demand{Write, stateBytes, min(g.last.BodyBytes, usualBodyBytes)}
 }

@@ -113,6 +113,7 @@ func (m *Member) newRun() (*run, error) {
 	}
 	r := &run{Member: m, logs: logs, joined: make(chan struct{})}
 	r.space = &diskspace.Budget{FreeBytes: diskspace.Sampled(m.FreeBytes), Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
+	r.space.Account = &m.node.Grants
 	r.freshness.Neighbours, r.freshness.TrustsClock = m.node.Leases, m.node.TrustsClock
 	r.unfit.Store(new(map[id.Node]string))
 	r.archiver = r.newArchiver()
@@ -243,6 +244,9 @@ func (m *Member) Receive(from id.Node, msg []byte) (running bool) {
 	if appends && len(msg) <= smallCommitBytes {
 		m.flood.Work()
 	}
+	if appends {
+		m.node.lowDisks.noteEntry(len(msg))
+	}
 	if !appends || v.run.space.ForEntry(len(msg)) == nil {
 		v.run.driver.Receive(from, msg)
 	}
@@ -264,6 +268,7 @@ func (r *run) Apply(committed driver.Entry) error {
 	if err != nil || committed.Data == nil {
 		return err
 	}
+	r.node.lowDisks.noteEntry(len(committed.Data))
 	finishing := false
 	if v.lead != nil {
 		finishing = v.lead.Finishing()
@@ -314,6 +319,9 @@ func (r *run) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error
 	r.observe() // or else an older standing, as a witness, could have the new copy erased
 	r.stepUntil(r.life.WantFetch, r.life.Fetching)
 	s, err := r.fetch(ctx, from)
+	if err == nil || isFull(err) {
+		r.node.Grants.Release(r.ID)
+	}
 	if err == nil {
 		mark = s.Mark()
 		r.replacePartialCopy(s)
@@ -373,6 +381,9 @@ func (m *Member) Tick(freeBytes int64) {
 	m.HeedNews() // it may have come between two runs
 	r.archiver.Tick(!v.awake)
 	r.tickCache()
+	if r.awaitsFetch.Load() || r.copying.Load() != nil {
+		m.node.Grants.Renew(m.ID)
+	}
 	if freeBytes < diskspace.ImageReserveBytes {
 		r.archiver.Relieve()
 	}

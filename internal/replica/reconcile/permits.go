@@ -192,6 +192,16 @@ func (p *permits) renew(ctx context.Context, held heldPermit) {
 	p.held[held.Node] = held
 }
 
+// giveUp releases the permit of a copy that will not begin after all, if it has one.
+func (p *permits) giveUp(ctx context.Context, to id.Node) {
+	p.mu.Lock()
+	held, known := p.held[to]
+	p.mu.Unlock()
+	if known {
+		p.release(ctx, held)
+	}
+}
+
 func (p *permits) release(ctx context.Context, held heldPermit) {
 	p.mu.Lock()
 	delete(p.held, held.Node)

@@ -87,7 +87,7 @@ func (r *Reconciler) canTakeOver(report status.Report) bool {
 // replaceOutgrown plans to drop a copy whose disk the state is filling, if the group can do without it, or another
 // node has room. The mover makes the new copy first.
 func (r *Reconciler) replaceOutgrown() {
-	outgrown := r.cfg.Space.Growth.Outgrown(r.stateBytes())
+	outgrown := r.outgrown()
 	if len(outgrown) == 0 || time.Since(r.replacementSoughtAt) < seekRoomAfter {
 		return
 	}
@@ -142,6 +142,9 @@ func (r *Reconciler) RoomForWrite(class diskspace.Class, bodyBytes int64) error 
 	if ask {
 		notify.Wake(r.grown)
 	}
+	if err == nil && class != diskspace.Delete {
+		_, err = r.judgeShares(bodyBytes)
+	}
 	return err
 }
 
@@ -152,7 +155,7 @@ func (r *Reconciler) OwnRoom() error {
 
 // RoomWarnings names the copies whose disks the state is filling.
 func (r *Reconciler) RoomWarnings() (warnings []string) {
-	for _, node := range slices.Sorted(slices.Values(r.cfg.Space.Growth.Outgrown(r.stateBytes()))) {
+	for _, node := range r.outgrown() {
 		warnings = append(warnings, fmt.Sprintf("The state is outgrowing the disk of %s. "+
 			"Writes are refused unless another node can take its copy. Make room, or add a node.", node))
 	}
@@ -177,12 +180,11 @@ func (r *Reconciler) noteDisks(reports map[id.Node]status.Report) (look bool) {
 			out = append(out, node)
 		}
 	}
-	growth := &r.cfg.Space.Growth
-	growth.NoteSize(r.stateBytes())
+	r.cfg.Space.Growth.NoteSize(r.stateBytes())
 	r.cfg.Space.Heard(r.cfg.Spec().F, disks)
 	slices.Sort(out)
 	changed := !slices.Equal(*r.outOfDisk.Swap(&out), out)
-	return changed || len(growth.Outgrown(r.stateBytes())) > 0 || r.cfg.Awake() && r.diskIsFull()
+	return changed || len(r.outgrown()) > 0 || r.cfg.Awake() && r.diskIsFull()
 }
 
 // noteMemories takes the other members' reports.
