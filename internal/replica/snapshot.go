@@ -30,7 +30,19 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWri
 	if err != nil {
 		return err
 	}
-	_, err = asLeader(h, service, func(l *member.Lead) (nothing, error) {
+	return h.whileRoom(ctx, service, func(ctx context.Context) error { return h.writeExport(ctx, service, stream) })
+}
+
+// whileRoom is [member.Member.WhileRoom], if the node has that member.
+func (h *Host) whileRoom(ctx context.Context, service id.Service, send func(context.Context) error) error {
+	if m := h.member(service); m != nil {
+		return m.WhileRoom(ctx, send)
+	}
+	return send(ctx)
+}
+
+func (h *Host) writeExport(ctx context.Context, service id.Service, stream io.Writer) error {
+	_, err := asLeader(h, service, func(l *member.Lead) (nothing, error) {
 		if err := l.Confirm(ctx); err != nil {
 			return nothing{}, err
 		}
@@ -55,6 +67,11 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 	if err := json.Unmarshal([]byte(subject), &request); err != nil {
 		return err
 	}
+	send := func(ctx context.Context) error { return h.writeSnapshot(ctx, request, stream) }
+	return h.whileRoom(ctx, request.Service, send)
+}
+
+func (h *Host) writeSnapshot(ctx context.Context, request operator.SnapshotRequest, stream io.Writer) error {
 	m := h.member(request.Service)
 	if m == nil {
 		return lifecycle.ErrNoCopy

@@ -891,6 +891,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One node's stop ended another](one-nodes-stop-ended-another.md)
 - [Small services filled a disk together](small-services-filled-a-disk-together.md)
 - [Repairs overfilled the last voter](repairs-overfilled-the-last-voter.md)
+- [A primary stayed on a full disk](a-primary-stayed-on-a-full-disk.md)
+- [Failed copies kept their permits](failed-copies-kept-their-permits.md)
+- [Sleepers' repairs defeated the permits](sleepers-repairs-defeated-the-permits.md)
+- [Kept versions filled a disk](kept-versions-filled-a-disk.md)
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
 - [Instances inherited a command's consent](instances-inherited-consent.md)

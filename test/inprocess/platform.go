@@ -53,6 +53,8 @@ const (
 	// storePath takes a second, and then puts as many KiB as its query says in the file "stored".
 	// sizePath answers with the KiB in the file that its query names.
 	storePath, sizePath = "/store", "/size"
+	// overwritePath puts as many KiB of other bytes in that file.
+	overwritePath = "/overwrite"
 	// linksPath makes as many long symbolic links as it may, up to 16 MiB, and answers with the MiB that it made.
 	linksPath = "/links"
 	// hangEnv has each of its slow starts run out of time.
@@ -411,6 +413,14 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 		notify.Sleep(p.alive, time.Second)
 		kib, _ := strconv.Atoi(query)
 		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(nil)}, p.store("stored", kib)
+	}
+	if query, overwrites := strings.CutPrefix(req.URI, overwritePath+"?"); overwrites {
+		kib, _ := strconv.Atoi(query)
+		f, err := p.open("stored")
+		if err == nil {
+			_, err = f.WriteAt([]byte(strings.Repeat("x", kib<<10)), 0)
+		}
+		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(nil)}, err
 	}
 	if req.URI == linksPath {
 		bytes, err := p.call(true, makeLinks)

@@ -2,12 +2,17 @@ package inprocess
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // storeInEach has so many instances store a file at once, and returns how many were refused.
@@ -84,5 +89,46 @@ func TestRepairsThatBeginTogetherLeaveTheWitnessItsReserve(t *testing.T) {
 			k.mustWrite(primary, fmt.Sprint("k", i))
 		}
 		k.boot(backup)
+	})
+}
+
+func TestAFullPrimaryGoesToABackupThatHasJustEnoughRoom(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary := c.awaitRedundant()
+		for _, m := range c.machines {
+			m.disk.SetCapacity(m.disk.Used() + 300<<20)
+		}
+		primary.disk.SetCapacity(primary.disk.Used() + 200<<20)
+		c.awaitStore(primary, "1", "")
+		time.Sleep(time.Minute)
+		if n := c.count("handover-started"); n != 1 {
+			t.Errorf("there have been %d handovers", n)
+		}
+	})
+}
+
+func TestASlowExportGivesWayToWrites(t *testing.T) {
+	const stateKiB = "48000" // more than a stream holds
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary := c.awaitRedundant()
+		c.mustStore(primary, stateKiB)
+		time.Sleep(10 * time.Second)
+		primary.disk.SetCapacity(primary.disk.Used() + 380<<20)
+		record, _ := c.registry.Service(serviceName)
+		peers := c.machines[2].operator.Peers
+		export := testkit.Must(peers.StreamAbout(t.Context(), primary.Name, operator.MethodExport, record.ID.String()))
+		defer func() { _ = export.Close() }()
+		time.Sleep(10 * time.Second)
+		if code, answer := c.send(primary, http.MethodPost, overwritePath+"?"+stateKiB, ""); code != http.StatusOK {
+			t.Fatalf("the write gives %d %s", code, answer)
+		}
+		time.Sleep(10 * time.Second)
+		if _, err := io.Copy(io.Discard, export); !strings.Contains(fmt.Sprint(err), member.ErrPinsDisk.Error()) {
+			t.Errorf("the export ends with %v", err)
+		}
 	})
 }

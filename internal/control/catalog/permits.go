@@ -29,7 +29,16 @@ var ErrNextInLine = conflictf("it is next in line behind other copies")
 // Grant gives a permit to copy, or renews one for the same service and node,
 // whoever holds it. It fails with [ErrConflict] if the permit does not fit (I11).
 func (c *Catalog) Grant(ctx context.Context, p placement.Permit) error {
-	return c.do(ctx, func(ctx context.Context, client *clientv3.Client) error { return tryGrant(ctx, client, p) })
+	hasRaced := false
+	err := c.do(ctx, func(ctx context.Context, client *clientv3.Client) error {
+		err := tryGrant(ctx, client, p)
+		hasRaced = hasRaced || errors.Is(err, errRaced)
+		return err
+	})
+	if err != nil && hasRaced && !errors.Is(err, ErrConflict) { // The catalog is there, and others have been quicker.
+		return conflictf("too many other copies are asking for permits")
+	}
+	return err
 }
 
 func tryGrant(ctx context.Context, client *clientv3.Client, p placement.Permit) error {
@@ -54,6 +63,9 @@ func tryGrant(ctx context.Context, client *clientv3.Client, p placement.Permit) 
 		return conflictf("other copies hold the permits for %s and %s, or the room on %s", p.From, p.To, p.Node)
 	}
 	p.Queued = verdict == placement.NextInLine
+	if p.Queued && p.Gain == 0 { // Its place would be kept from nobody, and to store it would make others lose their races.
+		return ErrNextInLine
+	}
 	if own.lease != clientv3.NoLease && !own.Queued {
 		_, err = client.KeepAliveOnce(ctx, own.lease)
 	} else {

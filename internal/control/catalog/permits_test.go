@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/placement"
@@ -79,5 +81,22 @@ func TestAFreedPermitGoesToTheBusiestThatWaits(t *testing.T) {
 	check(t, err)
 	if len(held) != 1 || held[0].Service != busy.Service {
 		t.Errorf("the permits are %v", held)
+	}
+}
+
+// Each write makes all who are asking at that moment begin again.
+func TestCopiesThatGainNothingWaitWithoutWriting(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	c, _ := follow(t, cluster.Config(node("a")))
+	await(t, "the catalog answers", c.Connected)
+	check(t, c.Grant(t.Context(), permit("first", "a", "b")))
+	for i := range 10 {
+		wantConflict(t, "a sleeper's repair", c.Grant(t.Context(), permit(fmt.Sprint("s", i), "a", "b")))
+	}
+	stored, err := rawClient(t, cluster).Get(t.Context(), "/driftwell/permits/", clientv3.WithPrefix())
+	check(t, err)
+	if stored.Count != 1 {
+		t.Errorf("%d permits and places are stored", stored.Count)
 	}
 }

@@ -60,3 +60,15 @@ const usualBodyBytes = 32 << 20
 func CanLead(freeBytes, stateBytes int64) bool {
 	return freeBytes >= 2*WriteReserveBytes && Demand{Write, stateBytes, 2 * usualBodyBytes}.Fits(freeBytes)
 }
+
+// WouldTake is the second choice after [CanLead]: a primary on such a disk would take the write, and some more.
+func WouldTake(d Demand, freeBytes int64) bool {
+	const marginBytes = 16 << 20
+	return d.Fits(freeBytes - marginBytes)
+}
+
+// WantsPinsBack reports whether a backup or the archive must give up an old version that it keeps on the disk,
+// because writes would soon be refused for it.
+func WantsPinsBack(freeBytes, stateBytes int64) bool {
+	return Room(Write, freeBytes, stateBytes) < ImageReserveBytes-WriteReserveBytes
+}

@@ -165,3 +165,15 @@ func TestTheOverdraftsOfANodesMembersAreBoundedTogether(t *testing.T) {
 		t.Errorf("%d MiB are left, or a quiet member can hold no election", freeBytes>>20)
 	}
 }
+
+func TestPinsAreWantedBackBeforeWritesAreRefused(t *testing.T) {
+	for _, stateBytes := range []int64{0, 800 << 20, 1 << 40} {
+		freeBytes := int64(4 << 30)
+		for !WantsPinsBack(freeBytes, stateBytes) {
+			freeBytes -= 1 << 20
+		}
+		if !(Demand{Write, stateBytes, usualBodyBytes}).Fits(freeBytes) || freeBytes > 1<<30 {
+			t.Errorf("beside a state of %d MiB, pins are kept until %d MiB are free", stateBytes>>20, freeBytes>>20)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -53,9 +54,7 @@ func (l *lowDisks) hear(from id.Node, n diskspace.Notice) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	next, now := maps.Clone(l.all()), time.Now()
-	if n.Since = next[from].Since; n.Since.IsZero() {
-		n.Since = now
-	}
+	n.Since = cmp.Or(next[from].Since, now)
 	next[from], l.heardAt[from] = n, now
 	for node, notice := range next {
 		if notice.FreeBytes >= diskspace.LowBytes || now.Sub(l.heardAt[node]) >= noticeLife {

@@ -384,7 +384,7 @@ func (m *Member) Tick(freeBytes int64) {
 	if r.awaitsFetch.Load() || r.copying.Load() != nil {
 		m.node.Grants.Renew(m.ID)
 	}
-	if freeBytes < diskspace.ImageReserveBytes {
+	if diskspace.WantsPinsBack(freeBytes, v.stateBytes()) {
 		r.archiver.Relieve()
 	}
 	r.fitLogTo(freeBytes)

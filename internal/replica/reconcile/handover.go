@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,11 +27,17 @@ func (r *Reconciler) leaveFullDisk() error {
 				fmt.Sprintf("abandoned the plan: the disk of %s is too full for it to be the primary", r.cfg.Self))
 		}
 	}
+	takesWrites, wanted := map[id.Node]bool{}, r.cfg.Space.Wanted(r.stateBytes())
 	for _, n := range g.Nodes {
 		stays := !n.Draining && n.Name != g.Plan.Drop || n.Unfit == ""
 		if n.Name != r.cfg.Self && n.Voter && n.Down == 0 && n.HasCopy && stays {
-			hasSpace[n.Name] = r.canTakeOver(r.ask(ctx, n.Name))
+			report := r.ask(ctx, n.Name)
+			hasSpace[n.Name] = r.canTakeOver(report)
+			takesWrites[n.Name] = canRun(report) && diskspace.WouldTake(wanted, report.FreeBytes)
 		}
+	}
+	if !slices.Contains(slices.Collect(maps.Values(hasSpace)), true) {
+		hasSpace = takesWrites
 	}
 	return r.handOver("", func(patience context.Context) error {
 		return r.cfg.Leader.StepDown(ctx, patience, diskspace.ErrDiskFull, func(node id.Node) bool { return hasSpace[node] })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -30,6 +31,9 @@ type permits struct {
 
 	// crowded is [mover.Group.Crowded].
 	crowded atomic.Pointer[[]id.Node]
+
+	// hopeless lists the members that lack a copy, and have no room for one or are unfit.
+	hopeless atomic.Pointer[[]id.Node]
 
 	// refusedAt is when a copy last had to wait.
 	refusedAt atomic.Pointer[time.Time]
@@ -148,11 +152,29 @@ func (p *permits) keep(ctx context.Context) {
 	}
 }
 
+// noteSurvey is told of each look at the group.
+func (p *permits) noteSurvey(g mover.Group) {
+	var hopeless []id.Node
+	for _, n := range g.Nodes {
+		if n.Full && !n.HasCopy && (n.NoRoom || n.Unfit != "") {
+			hopeless = append(hopeless, n.Name)
+		}
+	}
+	p.hopeless.Store(&hopeless)
+}
+
+// inTransit returns the members whose copies need permits. One that has failed may have to stay a full member until
+// there is another copy, so it must not keep the permit that the other needs.
+func (p *permits) inTransit(members []driver.MemberStatus) []driver.MemberStatus {
+	hopeless := *cmp.Or(p.hopeless.Load(), new([]id.Node))
+	return slices.DeleteFunc(members, func(m driver.MemberStatus) bool {
+		return m.Kind != driver.Full || m.HasCopy || !m.Up || slices.Contains(hopeless, m.Node)
+	})
+}
+
 // update reports whether any permits were held.
 func (p *permits) update(ctx context.Context) bool {
-	copying := slices.DeleteFunc(p.cfg.Group.Status().Members, func(m driver.MemberStatus) bool {
-		return m.Kind != driver.Full || m.HasCopy || !m.Up
-	})
+	copying := p.inTransit(p.cfg.Group.Status().Members)
 	p.mu.Lock()
 	for _, m := range copying {
 		held, known := p.held[m.Node]

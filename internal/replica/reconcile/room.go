@@ -81,8 +81,10 @@ func (r *Reconciler) hasRoom(n mover.Node, report status.Report) bool {
 }
 
 func (r *Reconciler) canTakeOver(report status.Report) bool {
-	return diskspace.CanLead(report.FreeBytes, r.stateBytes()) && !report.LacksImage && report.Unfit == ""
+	return diskspace.CanLead(report.FreeBytes, r.stateBytes()) && canRun(report)
 }
+
+func canRun(report status.Report) bool { return !report.LacksImage && report.Unfit == "" }
 
 // replaceOutgrown plans to drop a copy whose disk the state is filling, if the group can do without it, or another
 // node has room. The mover makes the new copy first.
