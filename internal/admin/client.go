@@ -275,6 +275,7 @@ func (c *Client) send(ctx context.Context, address, method, path string, value a
 	var refusal Error
 	if json.NewDecoder(response.Body).Decode(&refusal) != nil || refusal.Code == "" {
 		refusal = *errorf(Failed, "the node at %s answered %s", address, response.Status)
+		refusal.lacksRoute = response.StatusCode == http.StatusNotFound
 	}
 	return nil, &refusal
 }

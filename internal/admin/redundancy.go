@@ -5,6 +5,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -28,7 +29,7 @@ func (s *Server) countQueuedWrites(ctx context.Context, service catalog.Service,
 // AbsentCatalogMembers returns the names of the catalog's members that take no part in it.
 func (c *Client) AbsentCatalogMembers(ctx context.Context) ([]string, error) {
 	absent, err := ask[[]string](ctx, c, "GET", "/v1/catalog/absent", nil)
-	if isCode(err, NotFound) { // A node of the previous release cannot tell.
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.lacksRoute { // A node of 0.5.0 cannot tell.
 		return nil, nil
 	}
 	return absent, err

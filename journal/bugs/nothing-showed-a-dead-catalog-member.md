@@ -11,3 +11,5 @@
 **Cost.** `nodes --wait` no longer returns while the catalog is down. No alert has it yet.
 
 **Test.** `TestAMemberIsAbsentUntilItTakesPartAgain`, `TestNodesWaitsForEveryMemberOfTheCatalog`.
+
+**A fault in the fix.** An independent test found that `nodes --wait` and `cluster create` then waited for ever at a node of 0.5.0, and so in every upgrade. They expected the code `not-found`, and a node answers an unknown route with a bare 404. `TestANodeOfThePreviousReleaseNamesNoAbsentMemberOfTheCatalog` now covers that.
