@@ -126,6 +126,7 @@ func newDeployCommand() *cobra.Command {
 			return err
 		}
 		progress := newDisplay(cmd)
+		noteLayers(cmd, *importDir)
 		deployed, err := deploy(cmd.Context(), client, file, request, *importDir, progress)
 		progress.close()
 		if err != nil {
@@ -155,6 +156,17 @@ func checkImportDir(dir string) error {
 		return usagef("--import: %s is not a directory", dir)
 	}
 	return nil
+}
+
+// noteLayers says which layers an import takes, since those may lie outside its directory.
+func noteLayers(cmd *cobra.Command, importDir string) {
+	if importDir == "" {
+		return
+	}
+	tops, _ := tarball.LayersFor(importDir) // Packing reports what is wrong.
+	for _, top := range tops {
+		note(cmd, "The import has the layers in %s.", top)
+	}
 }
 
 // advice returns one line about what a deploy cannot tell the tenant but `check` can, or nothing.

@@ -25,12 +25,21 @@ import (
 // streamBufferBytes batches the small writes of a tar.
 const streamBufferBytes = 256 << 10
 
-func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
+// exportForm writes a view's state and layers.
+type exportForm func(context.Context, *volume.View, io.Writer) error
+
+func (h *Host) exportBy(form exportForm) func(context.Context, string, io.ReadWriteCloser) error {
+	return func(ctx context.Context, subject string, stream io.ReadWriteCloser) error {
+		return h.sendExport(ctx, subject, stream, form)
+	}
+}
+
+func (h *Host) sendExport(ctx context.Context, subject string, stream io.Writer, form exportForm) error {
 	service, err := id.ParseService(subject)
 	if err != nil {
 		return err
 	}
-	return h.whileRoom(ctx, service, func(ctx context.Context) error { return h.writeExport(ctx, service, stream) })
+	return h.whileRoom(ctx, service, func(ctx context.Context) error { return h.writeExport(ctx, service, stream, form) })
 }
 
 // whileRoom is [member.Member.WhileRoom], if the node has that member.
@@ -41,7 +50,7 @@ func (h *Host) whileRoom(ctx context.Context, service id.Service, send func(cont
 	return send(ctx)
 }
 
-func (h *Host) writeExport(ctx context.Context, service id.Service, stream io.Writer) error {
+func (h *Host) writeExport(ctx context.Context, service id.Service, stream io.Writer, form exportForm) error {
 	_, err := asLeader(h, service, func(l *member.Lead) (nothing, error) {
 		if err := l.Confirm(ctx); err != nil {
 			return nothing{}, err
@@ -54,7 +63,7 @@ func (h *Host) writeExport(ctx context.Context, service id.Service, stream io.Wr
 				return nothing{}, err
 			}
 		}
-		if err := tarball.ExportApart(ctx, view, w); err != nil {
+		if err := form(ctx, view, w); err != nil {
 			return nothing{}, err
 		}
 		return nothing{}, w.Flush()

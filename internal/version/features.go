@@ -14,6 +14,8 @@ const (
 //
 // Keep the rows in alphabetical order.
 var (
+	// OneTarExports lets a node ask a primary for an export that has its layers within the state's tar.
+	OneTarExports = Feature{since: 6}
 	// WithheldSecrets lets a release record which of its secrets no container gets.
 	WithheldSecrets = Feature{since: 6}
 )

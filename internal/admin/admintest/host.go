@@ -257,3 +257,8 @@ func (h *Host) Output(context.Context, string, applog.Seen) ([]applog.Batch, err
 	lines := []applog.Line{{Node: h.State().Primary, Time: time.Now(), Text: "hello\x1b[2J"}}
 	return []applog.Batch{applog.Pack(lines)}, nil
 }
+
+// ExportOneTar is [Host.Export].
+func (h *Host) ExportOneTar(ctx context.Context, name string, tar io.Writer) error {
+	return h.Export(ctx, name, tar)
+}

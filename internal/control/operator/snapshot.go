@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // maxSourceLag is how many entries a backup may lack, and still be asked for a snapshot.
@@ -68,15 +69,28 @@ func (cl *Client) Export(ctx context.Context, name string, tar io.Writer) error 
 	})
 }
 
+// ExportOneTar is Export for a command that may stop reading at the end of the state's tar. That has the layers too.
+func (cl *Client) ExportOneTar(ctx context.Context, name string, tar io.Writer) error {
+	return cl.copyFrom(ctx, name, tar, func(c *status.Reports, primary id.Node) (io.ReadCloser, error) {
+		method := MethodOneTar
+		if slices.ContainsFunc(cl.Catalog.Nodes(), func(n catalog.Node) bool {
+			return n.Name == primary && !n.Protocol.Allows(version.OneTarExports)
+		}) {
+			method = MethodExport
+		}
+		return cl.download(ctx, primary, method, c.Record.ID.String())
+	})
+}
+
 // Snapshot writes all that it takes to run a service again elsewhere, with every
 // write that was acknowledged before the call. Writes go on meanwhile.
 func (cl *Client) Snapshot(ctx context.Context, name string, w io.Writer) error {
 	return cl.copyFrom(ctx, name, w, func(c *status.Reports, primary id.Node) (io.ReadCloser, error) {
-		version, err := peer.CallJSON[id.Version](ctx, cl.Peers, primary, MethodCommitted, c.Record.ID)
+		committed, err := peer.CallJSON[id.Version](ctx, cl.Peers, primary, MethodCommitted, c.Record.ID)
 		if err != nil {
 			return nil, err
 		}
-		subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, version, c.Record.AsSource()}) // strings and numbers
+		subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, committed, c.Record.AsSource()}) // strings and numbers
 		source := cl.snapshotSource(c, primary)
 		stream, err := cl.download(ctx, source, MethodSnapshot, string(subject))
 		if err != nil && source != primary { // It may be cut off from the primary, though not from here.

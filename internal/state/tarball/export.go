@@ -4,6 +4,8 @@ package tarball
 // reader stops. Then each layer has a line with its name, CONTAINER/IMAGE, and its tar. On a disk that is the file
 // CONTAINER/IMAGE.tar in a directory of layers.
 //
+// A reader that has not asked for that form gets those files within the state's tar, so that it cannot miss them.
+//
 // An import sends each such file as one more entry of the state's tar, of a type that releases before 0.5.0 refuse.
 
 import (
@@ -24,6 +26,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/state/layers"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -50,22 +53,59 @@ func (s withoutLayers) list(d *directory) ([]string, error) {
 }
 
 // ExportApart writes a view's state, and then its layers.
-// It leaves those out if they have only traces, such as pid files.
 func ExportApart(ctx context.Context, view *volume.View, w io.Writer) error {
 	t := &volumeTree{view: view, root: volume.RootInode}
 	if err := export(ctx, t, withoutLayers{t}, w); err != nil {
 		return err
 	}
+	return eachLayer(view, func(name string, upper volume.Inode) error {
+		_, err := fmt.Fprintln(w, name)
+		return cmp.Or(err, ExportLayer(ctx, view, upper, w))
+	})
+}
+
+// ExportWithin writes one tar of a view's state, with its layers' files in [layers.Dir]. It reads each layer twice,
+// since a header states its file's size.
+func ExportWithin(ctx context.Context, view *volume.View, w io.Writer) error {
+	p, t := newPacker(w), &volumeTree{view: view, root: volume.RootInode}
+	if err := t.pack(ctx, withoutLayers{t}, p); err != nil {
+		return err
+	}
+	err := eachLayer(view, func(name string, upper volume.Inode) error {
+		var size byteCount
+		if err := ExportLayer(ctx, view, upper, &size); err != nil {
+			return err
+		}
+		h := &tar.Header{Name: path.Join(layers.Dir, name+layerSuffix), Mode: 0o600, Size: int64(size), ModTime: time.Now()}
+		return cmp.Or(p.out.WriteHeader(h), ExportLayer(ctx, view, upper, p.out))
+	})
+	if err != nil {
+		return err
+	}
+	return p.out.Close()
+}
+
+type byteCount int64
+
+func (c *byteCount) Write(p []byte) (int, error) {
+	*c += byteCount(len(p))
+	return len(p), nil
+}
+
+// eachLayer gives write the upper directory of every layer, unless all are empty.
+func eachLayer(view *volume.View, write func(name string, upper volume.Inode) error) error {
 	uppers, err := findLayers(view)
 	if err != nil {
 		return fmt.Errorf("export: %w", err)
 	}
-	if !slices.ContainsFunc(uppers, func(upper volume.Entry) bool { return hasData(view, upper.Inode) }) {
+	if !slices.ContainsFunc(uppers, func(upper volume.Entry) bool {
+		first, err := view.ReadDir(upper.Inode, "", 1)
+		return err != nil || len(first) > 0 // Its export will say what is wrong.
+	}) {
 		return nil
 	}
 	for _, upper := range uppers {
-		_, err := fmt.Fprintln(w, upper.Name)
-		if err := cmp.Or(err, ExportLayer(ctx, view, upper.Inode, w)); err != nil {
+		if err := write(upper.Name, upper.Inode); err != nil {
 			return fmt.Errorf("export the layer %s: %w", upper.Name, err)
 		}
 	}
@@ -86,17 +126,6 @@ func findLayers(view *volume.View) (uppers []volume.Entry, err error) {
 		return fs.SkipDir
 	})
 	return uppers, err
-}
-
-// hasData also returns true for a layer that cannot be read, whose export will say why.
-func hasData(view *volume.View, upper volume.Inode) bool {
-	stopped := walk(&volumeTree{view: view, root: upper}, func(e entry) error {
-		if e.is(syscall.S_IFDIR) || e.is(syscall.S_IFSOCK) || layers.IsTrace("/"+e.String()) {
-			return nil
-		}
-		return fs.SkipAll
-	})
-	return stopped != nil
 }
 
 // UnpackLayers takes the rest of a stream from [ExportApart], once [UnpackDir] has had the state. It writes each
@@ -146,16 +175,33 @@ func LayersBeside(dir string) (string, error) {
 	return whole + layers.Dir, err
 }
 
-// layerFiles returns the path of each layer of an export, by its name.
-func layerFiles(dir string) (map[string]string, error) {
+// LayersFor returns the directories that have the layers of an import. A part of an export has those of the whole.
+func LayersFor(dir string) (tops []string, _ error) {
 	beside, err := LayersBeside(dir)
 	if err != nil {
 		return nil, err
 	}
+	isAbsent := func(top string) bool {
+		_, err := os.Lstat(top)
+		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENAMETOOLONG)
+	}
+	dir = strings.TrimSuffix(beside, layers.Dir)
+	for ; len(tops) == 0 && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		tops = slices.DeleteFunc([]string{dir + layers.Dir, filepath.Join(dir, layers.Dir)}, isAbsent)
+	}
+	return tops, nil
+}
+
+// layerFiles returns the path of each layer of an import, by its name.
+func layerFiles(dir string) (map[string]string, error) {
+	tops, err := LayersFor(dir)
+	if err != nil {
+		return nil, err
+	}
 	files := map[string]string{}
-	for _, top := range []string{beside, filepath.Join(dir, layers.Dir)} {
+	for _, top := range tops {
 		err := fs.WalkDir(os.DirFS(top), ".", func(name string, entry fs.DirEntry, err error) error {
-			if isAbsent := name == "." && errors.Is(err, fs.ErrNotExist); isAbsent || err == nil && entry.IsDir() {
+			if err == nil && entry.IsDir() {
 				return nil
 			}
 			layer, isTar := strings.CutSuffix(name, layerSuffix)

@@ -143,16 +143,39 @@ func TestAnImportHasTheLayersOfItsExport(t *testing.T) {
 	}
 }
 
-func TestAnExportLeavesOutLayersThatHaveOnlyTraces(t *testing.T) {
-	for name, isExported := range map[string]bool{
-		"app.pid": false, "var/log/access": false, "tmp/upload": true, "events.log": true,
+func TestNoNameOrKindKeepsALayerOutOfAnExport(t *testing.T) {
+	for name, kind := range map[string]uint32{
+		"app.pid": syscall.S_IFREG, "var/log/audit": syscall.S_IFREG, "seats/12a.lock": syscall.S_IFREG,
+		"tmp/upload": syscall.S_IFREG, "seats/12a": syscall.S_IFDIR, "var/run/gone": volume.WhiteoutMode,
 	} {
-		view := newView(volume.Options{})
-		put(view, "rows", syscall.S_IFREG)
-		put(view, appLayer+"/"+name, syscall.S_IFREG)
-		if _, err := os.Stat(must(LayersBeside(exportTo(t, view)))); (err == nil) != isExported {
-			t.Errorf("with %s, a look for the layers gives %v", name, err)
+		original := newView(volume.Options{})
+		put(original, appLayer+"/"+name, kind)
+		imported := must(importFrom(t, exportTo(t, original), layers.Dir))
+		if !maps.Equal(describeLayer(imported, appLayer), describeLayer(original, appLayer)) {
+			t.Errorf("an export loses a layer that has only %s", name)
 		}
+	}
+}
+
+func TestAReaderOfOneTarGetsTheLayersToo(t *testing.T) {
+	original, dir := viewWithLayers(), filepath.Join(t.TempDir(), "data")
+	var stream bytes.Buffer
+	check(ExportWithin(t.Context(), original, &stream), UnpackDir(t.Context(), &stream, dir))
+	imported := must(importFrom(t, dir, layers.Dir))
+	must(layers.Find(imported, "rows"))
+	for _, upper := range []string{appLayer, oldLayer} {
+		if !maps.Equal(describeLayer(imported, upper), describeLayer(original, upper)) {
+			t.Errorf("%s is not as it was", upper)
+		}
+	}
+}
+
+func TestAnImportOfPartOfAnExportHasItsLayers(t *testing.T) {
+	original := viewWithLayers()
+	put(original, "app/data/rows", syscall.S_IFREG)
+	imported := must(importFrom(t, filepath.Join(exportTo(t, original), "app", "data"), layers.Dir))
+	if !maps.Equal(describeLayer(imported, appLayer), describeLayer(original, appLayer)) {
+		t.Error("the import has left the layers behind")
 	}
 }
 

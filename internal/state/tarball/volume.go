@@ -176,11 +176,14 @@ func Export(ctx context.Context, view *volume.View, root volume.Inode, w io.Writ
 // export writes the part of a tree that is shown.
 func export(ctx context.Context, t *volumeTree, shown source, w io.Writer) error {
 	p := newPacker(w)
-	err := walk(shown, func(e entry) error { return p.add(ctx, e, volumeFile{t.view, t.current}) })
-	if err == nil {
-		err = p.out.Close()
+	if err := t.pack(ctx, shown, p); err != nil {
+		return err
 	}
-	if err != nil {
+	return p.out.Close()
+}
+
+func (t *volumeTree) pack(ctx context.Context, shown source, p *packer) error {
+	if err := walk(shown, func(e entry) error { return p.add(ctx, e, volumeFile{t.view, t.current}) }); err != nil {
 		return fmt.Errorf("export: %w", err)
 	}
 	return nil
