@@ -294,7 +294,8 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - Seen once: closed calls use up all 512 places of `uses` if the callee never closes. By reading, the relay's keep-alive probes free each after about 75 s.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: a sidecar that needs the network may fail a rehearsal.
-- By reading: a restore of a backup, which numbers its files anew, drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).
+- A restore of a whole service forgets that a release had halted, so each instance rehearses it again, and takes it if it passes. By reading, `rollback` then finds no earlier release.
+- A backup of 0.5.0 does not say whether it has a later release's writes, and no export does. In mid-upgrade, a primary of 0.5.0 exports as that release did. See [the ways back](ways-back.md).
 - By reading: more than f dead sites still seal a directory after a lossless restart.
 - Seen once: `restore-finished` vanished from `events` after a power cut.
 - Seen in the simulation: a stopping voter gives up its wait for a holder whose hello comes before its node counts as up. After a reboot it would then lack its proof.

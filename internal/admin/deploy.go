@@ -45,9 +45,14 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 		return Deployed{}, err
 	}
 	first := release.Request{Reason: "deploy", Code: request.code(declared)}
+	var warnings []string
 	if request.Restore {
 		first.Reason, first.EarlierCallers, first.FormerHosts = "restore", request.Callers, request.Hosts
 		first.Confined = request.ConfinedSecrets
+		warnings, err = s.heedMarks(&first, request.marks(), request.target(declared), request.Force)
+		if err != nil {
+			return Deployed{}, err
+		}
 		if err := s.checkSafeguards(r.Context(), request, declared); err != nil {
 			return Deployed{}, err
 		}
@@ -69,13 +74,15 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 		charging.Go(func() error { return s.reuseImage(r.Context(), owner, request.ImageDigest) })
 		obtainImage = func(context.Context, catalog.Service) error { return charging.Wait() }
 	}
-	return s.deployFirst(r, request, owner, first, progress,
+	deployed, err := s.deployFirst(r, request, owner, first, progress,
 		func(ctx context.Context, service catalog.Service) (founding.Material, error) {
 			if err := obtainImage(ctx, service); err != nil {
 				return founding.Material{}, err
 			}
 			return s.receive(ctx, service, request, payload)
 		})
+	deployed.Warnings = append(deployed.Warnings, warnings...)
+	return deployed, err
 }
 
 // supply gets all that a new service begins with, but for its release.
@@ -194,7 +201,7 @@ func (s *Server) receive(
 		}
 	}
 	if request.Import {
-		material.State, material.Restored = payload, request.Restore
+		material.State, material.Restored, material.Marks = payload, request.Restore, request.Marks
 		material.SkippedJobs = request.SkippedJobs
 	}
 	if service.Tenant != "" {

@@ -3,6 +3,7 @@ package admin
 // `driftwell recover` for a directory of instances that works, but cannot show that a key is unused.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -16,13 +17,14 @@ func (a instancesAPI) planKeys(ctx context.Context, parent catalog.Service, refu
 	ctx, cancel := context.WithTimeout(ctx, status.Timeout)
 	defer cancel()
 	standing, err := a.Instances.Standing(ctx, parent.ID.Name)
-	if err != nil || standing.Sealed || standing.Unproven == "" {
+	if err != nil || standing.Sealed || standing.Unproven == "" && standing.Owed == 0 {
 		return operator.Recovery{}, refusal
 	}
+	why := cmp.Or(standing.Unproven, fmt.Sprintf("a restore has yet to bring back %d", standing.Owed))
 	warning := fmt.Sprintf("The directory of %s may have lost instances: %s. Every key that `driftwell instances %[1]s` "+
 		"does not list would count as unused, and begin empty even if it has had acknowledged writes. "+
 		"First bring back those that are archived, with `driftwell restore %[1]s/KEY --at now`.",
-		parent.ID.Name, standing.Unproven)
+		parent.ID.Name, why)
 	return operator.Recovery{Service: parent.ID, OnlyKeys: true, Warning: warning}, nil
 }
 

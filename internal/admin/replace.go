@@ -54,13 +54,15 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 // succeed returns a record if the service has been replaced, even with an error.
 func (x *restoration) succeed(ctx context.Context) (catalog.Service, release.History, error) {
 	old, isForced := x.moment.Record.ID, x.Force || x.moment.IsStranded
-	history, err := x.nextHistory()
+	history, warnings, err := x.nextHistory()
 	if err != nil {
 		return catalog.Service{}, nil, err
 	}
+	x.warnings = append(x.warnings, warnings...)
+	isUnrehearsed := x.history.Current().Unrehearsed && !id.IsInstance(old.Name) || history.HasUnacceptedWrites()
 	record, err := x.Restorer.Succeed(ctx, founding.Succession{
 		Old: old, Staged: x.staged, History: history, Replaces: x.moment.Serving.Number, Force: isForced,
-		Unrehearsed: x.Deployment.Unrehearsed || x.history.Current().Unrehearsed && !id.IsInstance(old.Name),
+		Unrehearsed: x.Deployment.Unrehearsed || isUnrehearsed,
 		Confirm: func(ctx context.Context) error {
 			if err := x.checkReplacing(ctx); err != nil || x.Force {
 				return err
@@ -142,7 +144,7 @@ func (x *restoration) checkReplacing(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := x.nextHistory(); err != nil {
+	if _, _, err := x.nextHistory(); err != nil {
 		return err
 	}
 	if err := cmp.Or(x.chargeCatalog(ctx, x.declared), x.reserveDisk(ctx, x.owner, old, x.declared)); err != nil {
@@ -206,23 +208,27 @@ func (x *restoration) awaitInstances(ctx context.Context, restored release.Relea
 }
 
 // nextHistory returns the moment's release history, with one more release if the spec or the secrets are to differ.
-func (x *restoration) nextHistory() (release.History, error) {
+func (x *restoration) nextHistory() (_ release.History, warnings []string, err error) {
 	request := release.Request{Reason: x.reason(), Code: x.Deployment.code(x.declared)}
 	request.Confined = x.history.Current().ConfinedWith(x.moment.LatestConfined())
 	if hasInstances(x.moment.Record) {
 		request.Code = new(request.Code.WithRoomOf(x.moment.Record.Spec))
 	}
 	request.Incomplete = x.changesInstances(x.history.Current()) // No instance goes back to a release that it has left.
-	request, err := x.seal(x.declared.Name, x.Deployment.Rollout, request)
+	warnings, err = x.heed(&request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	request, err = x.seal(x.declared.Name, x.Deployment.Rollout, request)
+	if err != nil {
+		return nil, nil, err
 	}
 	// A pending release may be the very deploy that is being undone.
 	history := x.history.Abandon("the service was restored to a time before it served")
 	history = history.WithOnlyImages(x.moment.Record.Brief().Images) // The nodes have pruned all others.
 	history, next, err := history.Begin(request, x.Restorer.Now())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return history.Promote(next.Number).Replacing(x.moment.History, x.moment.Record.Spec), nil
+	return history.Promote(next.Number).Replacing(x.moment.History, x.moment.Record.Spec), warnings, nil
 }

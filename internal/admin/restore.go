@@ -212,7 +212,7 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if former := x.history.Current().Spec; !slices.Equal(former.Directories(), x.declared.Directories()) {
+	if former := x.history.Current().Spec; !x.declared.MountsAs(former) {
 		return errorf(Invalid, "the state is in %s; restore it with those directories, and then deploy the new spec",
 			former.Replicated())
 	}
@@ -269,6 +269,11 @@ func (x *restoration) reason() string {
 	return fmt.Sprintf("%s of %s at %s", verb, x.moment.Name, archive.FormatTime(x.moment.Time))
 }
 
+// heed is [Server.heedMarks] for the moment.
+func (x *restoration) heed(next *release.Request) (warnings []string, _ error) {
+	return x.heedMarks(next, operator.MarksOf(x.moment.Name, x.history), x.Deployment.target(x.declared), x.Force)
+}
+
 // create gives the volume a name that is free, as a first deploy.
 func (x *restoration) create(context.Context) (Deployed, error) {
 	former := x.history.Current()
@@ -279,6 +284,12 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 	}
 	// No request may make an empty instance for a key before its own has been restored.
 	first.Code.Spec.Stopped = x.declared.HasInstances()
+	x.Deployment.Force = x.Force
+	warnings, err := x.heed(&first)
+	if err != nil {
+		return Deployed{}, err
+	}
+	x.warnings = append(x.warnings, warnings...)
 	if !x.Fork && x.Deployment.Key == "" && x.declared.Name == former.Spec.Name {
 		for _, claim := range x.declared.Claims() {
 			if slices.Contains(former.Spec.Claims(), claim) && x.Catalog.LeadsElsewhere(claim, x.declared.Name) {

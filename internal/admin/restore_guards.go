@@ -4,11 +4,15 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Safeguards are those of a name's service, or of its last if that is deleted.
@@ -78,4 +82,48 @@ func (s *Server) checkFiles(request Deployment, declared spec.Spec) error {
 			"restore it without that change, and then deploy the new spec", err)
 	}
 	return nil
+}
+
+// marks returns those of a backup, as far as its command has passed them on. Hosts begins with its service's name.
+func (d Deployment) marks() (marks operator.Marks) {
+	if d.Marks != nil {
+		marks = *d.Marks
+	}
+	if marks.HostName == "" && len(d.Hosts) > 0 {
+		marks.HostName = d.Hosts[0]
+	}
+	return marks
+}
+
+// heedMarks fits the release with which a restored state goes on to what a failover would know of that state. Every
+// backup, fork and moment of an archive passes here. It returns what the asker must be told.
+func (s *Server) heedMarks(
+	next *release.Request, marks operator.Marks, target string, isForced bool,
+) (warnings []string, _ error) {
+	if spec.CheckName(marks.HostName) == nil && s.Peers.Gate().Allows(version.FormerNames) {
+		if marks.HostName != next.Code.Spec.Name {
+			next.Former.HostName = marks.HostName
+		}
+		if spec.CheckKey(marks.Key) == nil && marks.Key != id.KeyOf(target) {
+			next.Former.Key = marks.Key
+		}
+	}
+	if key := id.KeyOf(target); key != "" && marks.Key != "" && marks.Key != key {
+		warnings = []string{fmt.Sprintf("The app now has %s in %s, and so misses whatever it has stored under its "+
+			"former key.", key, spec.InstanceVariable)}
+	}
+	const fact = "The state has writes of a later release than its own, whose code might misread them"
+	switch {
+	case !marks.LeftWrites:
+		return warnings, nil
+	case !id.IsInstance(target):
+		next.Code.Spec.Stopped, next.LeftWrites = true, true
+		return []string{fmt.Sprintf("%s, so %s is stopped. Deploy a correction, or restore an earlier state, or "+
+			"start it if that code can go on with them.", fact, target)}, nil
+	case !isForced: // Only its service stops an instance, and would start it again.
+		return nil, errorf(Conflict, "nothing was changed. %s. Restore an earlier state of %s, or make a stopped copy "+
+			"with --name, or use --force if that code can go on with them", fact, target)
+	}
+	next.Incomplete = true // It takes a release to accept them.
+	return append(warnings, fact+"."), nil
 }

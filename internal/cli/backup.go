@@ -50,6 +50,9 @@ func (b backupSummary) print(cmd *cobra.Command, verdict string, asJSON bool) er
 		note(cmd, "It does not hold these secrets, which a restore needs in --secrets: %s.",
 			printable(strings.Join(b.Secrets, ", ")))
 	}
+	if b.LeftWrites {
+		note(cmd, "Warning: it has writes of a later release than its own, so a restore will not start the app.")
+	}
 	if b.Unquiet {
 		note(cmd, unquietNote)
 	}
@@ -177,7 +180,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		_, missing := os.Lstat(args[0])
 		isName := missing != nil && spec.CheckName(args[0]) == nil
-		if isName || slices.ContainsFunc([]string{"force", "missing", "from", "endpoint", "key"}, cmd.Flags().Changed) {
+		if isName || slices.ContainsFunc([]string{"missing", "from", "endpoint", "key"}, cmd.Flags().Changed) {
 			return usagef("give a backup that exists, or a service's name with --at, such as --at 10m or --at now")
 		}
 		progress := newDisplay(cmd)
@@ -187,6 +190,9 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer func() { _ = source.Close() }() // it was only read
+		if r.force && !id.IsInstance(cmp.Or(r.name, r.Service.Name)) {
+			return usagef("--force goes with --at, or with the restore of an instance")
+		}
 		if r.checkOnly {
 			err = r.check(cmd.Context())
 			progress.close()
@@ -250,7 +256,9 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	}
 	request := admin.Deployment{
 		ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true, Sources: r.RestoredFrom(),
+		Marks: &r.Marks,
 	}
+	request.Force, r.Key = r.force, cmp.Or(r.Key, id.KeyOf(r.Service.Name))
 	if err := r.keepLastArchive(cmd, client); err != nil {
 		return deployed, err
 	}
@@ -331,11 +339,9 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 		if original.NestedState {
 			file.Spec, file.text = file.InVolumeOf(original, file.text)
 		}
-		for _, dir := range original.Directories() {
-			if !slices.Contains(file.Directories(), dir) {
-				return file, usagef("the backup has its data in %s, and %s would not find it there; restore it with those directories, "+
-					"and then deploy the new spec", original.Replicated(), file.path)
-			}
+		if !file.MountsAs(original) {
+			return file, usagef("the backup has its data in %s, and the `state` of %s would not find all of it there; "+
+				"restore it with those directories, and then deploy the new spec", original.Replicated(), file.path)
 		}
 		if err := file.CheckPackedBy(original); err != nil {
 			return file, usagef("a restore brings back the images and `files` as they were, but in %s %v; restore it "+

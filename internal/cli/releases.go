@@ -55,6 +55,11 @@ func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
 }
 
 func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
+	defer func() {
+		for _, warning := range deployed.Warnings {
+			note(cmd, "Warning: %s", printable(warning))
+		}
+	}()
 	if deployed.Stopped && id.IsInstance(deployed.Name) {
 		note(cmd, "%s has its data, and is stopped until `driftwell start %s`.", deployed.Name, id.ParentOf(deployed.Name))
 		return nil
@@ -82,9 +87,6 @@ func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
 	}
 	for _, port := range deployed.Ports {
 		note(cmd, "Its port %s.", describePort(deployed.Name, port))
-	}
-	for _, warning := range deployed.Warnings {
-		note(cmd, "Warning: %s", printable(warning))
 	}
 	return nil
 }

@@ -43,8 +43,8 @@ func (c *Container) capabilities() []string {
 
 // Config says what to run.
 type Config struct {
-	// Name is the container's host name. It need not be unique.
-	Name string
+	// Name is the container's host name, unless it has a HostName. Both lead to it. Neither need be unique.
+	Name, HostName string
 	// MeteredAs, if set, takes the place of Name in its samples.
 	MeteredAs string
 	// Tenant, if set, is who pays for it. All containers of a tenant are held to its [Shares].
@@ -178,13 +178,15 @@ func (c Config) args() []string {
 	return slices.Concat(c.Image.Entrypoint, c.Image.Cmd)
 }
 
-func (c Config) hostname() string {
-	name := strings.Map(func(r rune) rune {
+func (c Config) hostname() string { return asHostname(cmp.Or(c.HostName, c.Name)) }
+
+func asHostname(name string) string {
+	name = strings.Map(func(r rune) rune {
 		if r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' || r == '_' {
 			return r
 		}
 		return '-'
-	}, c.Name)
+	}, name)
 	if name == "" {
 		return "driftwell"
 	}

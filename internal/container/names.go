@@ -18,7 +18,8 @@ import (
 func (c *Container) hostsFile() string {
 	hosts := "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n"
 	for _, each := range cmp.Or(c.app, c).all() {
-		for _, name := range append([]string{each.config.hostname()}, each.config.Aliases...) {
+		own := slices.Compact([]string{each.config.hostname(), asHostname(each.config.Name)})
+		for _, name := range append(own, each.config.Aliases...) {
 			hosts += each.addressOfNames(c) + "\t" + name + "\n"
 		}
 	}

@@ -42,6 +42,8 @@ func (s *Service) Status(ctx context.Context, parent catalog.Service) status.Ins
 			parent.ID.Name)
 	case all.Unproven:
 		all.Problem = standing.DescribeUnproven(parent.ID.Name)
+	case standing.Owed > 0:
+		all.Problem = standing.DescribeOwed(parent.ID.Name)
 	case len(all.Troubled) > 0:
 		all.Problem = fmt.Sprintf("%d of the instances are not redundant; see `driftwell status %s`",
 			lacking, id.InstanceOf(parent.ID.Name, all.Troubled[0]))

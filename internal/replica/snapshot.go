@@ -8,7 +8,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
@@ -16,10 +15,12 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // streamBufferBytes batches the small writes of a tar.
@@ -92,12 +93,22 @@ func (h *Host) writeSnapshot(ctx context.Context, request operator.SnapshotReque
 		view, quiet := s.QuietView(ctx, m.AskToPause)
 		defer view.Close()
 		w := bufio.NewWriterSize(stream, streamBufferBytes)
-		if err := writeCode(ctx, m.Sandbox, view, quiet, request.Sources, w); err != nil {
+		marks, err := marksIn(request.Service.Name, view)
+		if err != nil {
+			return err
+		}
+		begun := operator.Manifest{Unquiet: !quiet, Sources: request.Sources, Marks: marks}
+		if err := writeCode(ctx, m.Sandbox, view, begun, w); err != nil {
 			return err
 		}
 		// The view's layer is private, so this hides the release history and its secrets from the snapshot alone.
 		if err := errors.Join(systemfile.RemoveAll(view), ledger.RemoveMilestones(view)); err != nil {
 			return err
+		}
+		if marks.LeftWrites && h.Peers.Gate().Allows(version.MarkedBackups) {
+			if err := systemfile.LeftWrites.Store(view, true); err != nil {
+				return err
+			}
 		}
 		if err := tarball.Export(ctx, view, volume.RootInode, w); err != nil {
 			return err
@@ -109,8 +120,20 @@ func (h *Host) writeSnapshot(ctx context.Context, request operator.SnapshotReque
 	})
 }
 
-// writeCode writes the manifest and the image of the release that goes with a view.
-func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, quiet bool, sources catalog.Sources, w io.Writer) (err error) {
+func marksIn(service string, view *volume.View) (operator.Marks, error) {
+	history, err := release.Load(view)
+	if err != nil {
+		return operator.Marks{}, err
+	}
+	marks := operator.MarksOf(service, history)
+	marks.Leftovers, err = statecheck.LoadLeftovers(view).InOrder(view)
+	return marks, err
+}
+
+// writeCode completes a manifest, and writes that and the image of the release that goes with a view.
+func writeCode(
+	ctx context.Context, box *sandbox.Sandbox, view *volume.View, begun operator.Manifest, w io.Writer,
+) (err error) {
 	history, err := release.Load(view)
 	if err != nil {
 		return err
@@ -133,8 +156,9 @@ func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, qui
 	manifest, err := json.Marshal(operator.Manifest{
 		Service: box.Service, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
 		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes - view.ReservedBytes(),
-		Secrets: current.Needed(), Withheld: current.Withheld, Sources: sources,
-		Callers: release.CallersBeside(current.Spec.Idempotency.Caller, history.Callers()), FormerHosts: current.FormerHosts, Unquiet: !quiet,
+		Secrets: current.Needed(), Withheld: current.Withheld, Sources: begun.Sources, Marks: begun.Marks,
+		Callers: release.CallersBeside(current.Spec.Idempotency.Caller, history.Callers()), FormerHosts: current.FormerHosts,
+		Unquiet: begun.Unquiet,
 	})
 	if err != nil {
 		return err

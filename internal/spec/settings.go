@@ -121,6 +121,23 @@ func (c Sidecar) Mounted() []string {
 	return paths
 }
 
+// MountsAs reports whether the containers of two specs find the same state directories at the same paths.
+func (s Spec) MountsAs(other Spec) bool {
+	mounts := func(s Spec) map[Directory]bool {
+		all := map[Directory]bool{}
+		for _, dir := range s.Directories() {
+			all[dir] = true
+		}
+		for _, c := range s.Containers() {
+			for _, share := range c.Shares {
+				all[Directory{Sidecar: c.Name, Path: share.Path}] = true
+			}
+		}
+		return all
+	}
+	return maps.Equal(mounts(s), mounts(other))
+}
+
 // Container returns one of [Spec.Containers] by its name, or zero.
 func (s Spec) Container(name string) Sidecar {
 	for _, c := range s.Containers() {

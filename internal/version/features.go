@@ -14,6 +14,10 @@ const (
 //
 // Keep the rows in alphabetical order.
 var (
+	// FormerNames lets a release record the host name and the key that its app had before a restore.
+	FormerNames = Feature{since: 6}
+	// MarkedBackups lets a backup have a file that keeps older programs from running its app on a later release's writes.
+	MarkedBackups = Feature{since: 6}
 	// OneTarExports lets a node ask a primary for an export that has its layers within the state's tar.
 	OneTarExports = Feature{since: 6}
 	// WithheldSecrets lets a release record which of its secrets no container gets.

@@ -928,3 +928,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A restored memory went unnoticed if its peers had restarted (partly open)](a-restored-memory-went-unnoticed.md)
 - [A release without a layer lost its files in silence](a-release-without-a-layer-lost-files-in-silence.md)
 - [A true `node vouch` failed if a voter was lost as another returned (open)](a-true-word-failed-after-a-voters-return.md)
+- [An export left out layers](an-export-left-out-layers.md)
+- [A restore's `state` covered the data](a-restored-spec-covered-the-data.md)
+- [A restore ran old code on a later release's migration](a-restore-ran-old-code-on-a-migration.md)
+- [A renamed service's store began empty](a-renamed-store-began-empty.md)
+- [A backup dropped the marks of a failed release's files](a-backup-dropped-the-marks-of-leftovers.md)
+- [A `start` skipped an instance's rehearsal](a-start-skipped-an-instances-rehearsal.md)
+- [Keys that a restore still owed began empty](owed-keys-began-empty.md)

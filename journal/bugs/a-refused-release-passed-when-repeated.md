@@ -10,4 +10,4 @@
 
 **Tests.** `TestOnlyTheFilesOfFailedTrialStartsAreLeftovers`, `TestARestoredVolumeStillKnowsTheFilesOfAFailedTrialStart`, and the end of `TestATenantsServicesCallEachOtherInPrivate`.
 
-**Cost.** If a failed release has replaced all the data's files, a right one needs `--force`. Marks begin at `upgrade finish`, and a restore of a backup drops them, since it numbers the files anew. At first a recovery and a restore from the archive did too.
+**Cost.** If a failed release has replaced all the data's files, a right one needs `--force`. Marks begin at `upgrade finish`, and at first a recovery, a restore from the archive and [a backup](a-backup-dropped-the-marks-of-leftovers.md) dropped them.

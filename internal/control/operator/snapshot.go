@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -43,6 +44,22 @@ type Manifest struct {
 	Withheld []string `json:"withheld,omitempty"`
 	// Sources lets a restored service recognise the session tokens and keys that this one has given out.
 	Sources catalog.Sources `json:"sources,omitzero"`
+	Marks
+}
+
+// Marks are what a failover would know of a state, and its files do not say.
+type Marks struct {
+	// LeftWrites is [release.History.HasUnacceptedWrites].
+	LeftWrites bool `json:"left_writes,omitempty"`
+	// Names are the app's. A backup of 0.5.0 or before has none, and they were its service's.
+	release.Names
+	// Leftovers says which files were made by trial starts that failed. Package statecheck defines it.
+	Leftovers []int `json:"leftovers,omitempty"`
+}
+
+// MarksOf returns those that the history of a service or an instance has.
+func MarksOf(service string, history release.History) Marks {
+	return Marks{LeftWrites: history.HasUnacceptedWrites(), Names: history.Current().NamesIn(service)}
 }
 
 // RestoredFrom returns the sources of a service that is restored from it.

@@ -17,7 +17,7 @@ func (b History) Recover(request string, number id.Release, lost spec.Spec, now 
 	current := b.Current()
 	next := Release{
 		Number: max(b[len(b)-1].Number, number) + 1, Request: request, State: Pending, Time: now, Reason: reasonRecover,
-		Code: current.WithRoomOf(lost), Secrets: current.Secrets, Withheld: current.Withheld,
+		Code: current.WithRoomOf(lost), Secrets: current.Secrets, Withheld: current.Withheld, Former: current.Former,
 	}
 	next.Spec.Stopped = lost.Stopped || number == 0 && current.Spec.Stopped
 	if next.Spec.HasInstances() { // Only its service stops an instance.

@@ -101,6 +101,8 @@ type Release struct {
 	EarlierCallers [][]string `json:"earlier_callers,omitempty"`
 	// FormerHosts, in the current release, are the names and hosts that a restore left behind, and to which keys in the ledger may be bound.
 	FormerHosts []string `json:"former_hosts,omitempty"`
+	// Former, after a restore under another name, is what the app was called.
+	Former Names `json:"former,omitzero"`
 	// ImageDropped marks a superseded release that no longer keeps its image.
 	ImageDropped bool `json:"image_dropped,omitempty"`
 	// Heard marks a release that all nodes had heard of. It is set only where that matters.
@@ -114,8 +116,8 @@ type Release struct {
 	// Attempts counts the times that a primary has taken it up.
 	Attempts int `json:"attempts,omitempty"`
 	// LeftWrites marks a release whose first start had writes committed for a call to the outside, though its tenant
-	// has not said that the release before can go on with them. It passes to later failures and to a recovery.
-	// See [History.HasLeftWrites].
+	// has not said that the release before can go on with them. It passes to later failures, to a recovery and to
+	// a restore. See [History.HasLeftWrites] and [History.HasUnacceptedWrites].
 	LeftWrites bool `json:"left_writes,omitempty"`
 	// Failure is why it failed, and Output the last that its app printed.
 	Failure string   `json:"failure,omitempty"`
@@ -160,6 +162,9 @@ type Request struct {
 	// EarlierCallers and FormerHosts come with a restored ledger.
 	EarlierCallers [][]string `json:",omitempty"`
 	FormerHosts    []string   `json:",omitempty"`
+	// Former and LeftWrites come with a restored state, for its first release.
+	Former     Names `json:"-"`
+	LeftWrites bool  `json:"-"`
 }
 
 // Origin names a release alike in a service and in its instances.
@@ -190,7 +195,7 @@ func Found(first Request, now time.Time) History {
 	former := slices.DeleteFunc(first.Code.Spec.Lacks(first.FormerHosts), func(host string) bool { return len(host) > maxHostBytes })
 	r := Release{
 		Number: max(1, first.Inherited), Request: first.ID, State: Current, Time: now, Reason: first.Reason,
-		Code: *first.Code, Secrets: first.Set,
+		Code: *first.Code, Secrets: first.Set, Former: first.Former, LeftWrites: first.LeftWrites,
 		EarlierCallers: CallersBeside(first.Code.Spec.Idempotency.Caller, first.EarlierCallers), FormerHosts: former[:min(len(former), maxFormerHosts)],
 	}
 	r.Withheld = r.withholding(first.confinedAfter(Release{}))
@@ -346,6 +351,9 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 	} else if repeated {
 		return b, r, nil
 	}
+	if failed, ok := b.leftWritesUnder(request); ok {
+		return b, failed, nil
+	}
 	next, err := request.after(current)
 	if err != nil {
 		return b, next, err
@@ -366,6 +374,7 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 			pending.Number, pending.Reason, current.Spec.Name)
 	case needsItsOwn || !current.runsAs(next), request.Power == Start && b.HasLeftWrites():
 	case request.Incomplete && request.Power == "":
+		next.Unrehearsed = request.Unrehearsed // Its code is new to those instances.
 		if !next.IsForEveryInstance() {
 			next.Reason = reasonRetry
 		}
@@ -398,7 +407,7 @@ func (r Release) HasAppOf(other Release) bool {
 // after returns what the request makes of the current release.
 func (r Request) after(current Release) (Release, error) {
 	next := Release{
-		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code),
+		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code), Former: current.Former,
 		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed, Forced: r.Forced, Layers: r.Layers,
 	}
 	next.Spec, next.Source = next.Spec.InVolumeOf(current.Spec, next.Source)

@@ -12,6 +12,9 @@ import (
 // ReasonRollback begins the reason of a rollback, and is followed by its target's number.
 const ReasonRollback = "rollback to "
 
+// These end the IDs of requests that follow from another.
+const backSuffix, powerSuffix = "/back", "/power"
+
 // MayCallAtStart reports whether the tenant lets a release call its `uses` before it has taken over from current.
 // A rollback's spec cannot be edited, and a first deploy's needs no calls_at_start, so the current one's counts too.
 func (r Release) MayCallAtStart(current Release) bool {
@@ -30,6 +33,38 @@ func (b History) HasLeftWrites() bool {
 	current := b.Current()
 	isLater := func(r Release) bool { return r.LeftWrites && r.Number > current.Number }
 	return slices.ContainsFunc(b, isLater) || current.LeftWrites && current.Reason == reasonRecover
+}
+
+// HasUnacceptedWrites is HasLeftWrites, but goes on holding while the service is stopped for them. Whatever begins
+// from such a state must not start its app either.
+func (b History) HasUnacceptedWrites() bool {
+	for _, r := range slices.Backward(b) {
+		hasServed := r.State == Current || r.State == Superseded
+		if hasServed && !r.Spec.Stopped {
+			return r.State == Superseded && r.Failure != "" || b.HasLeftWrites()
+		}
+		// This outlasts any number of failures. An instance inherits such an ID whatever its own state has.
+		isWayBack := hasServed && strings.HasSuffix(r.Request, backSuffix) && !r.Spec.HasInstances()
+		if r.LeftWrites || isWayBack {
+			return true
+		}
+	}
+	return false
+}
+
+// PowerAlone returns the request by which an instance that keeps its own code follows a command to its service. The
+// command's own ID may be that of a failure in the instance.
+func PowerAlone(origin string, power Power) Request {
+	return Request{ID: origin + powerSuffix, Reason: string(power), Power: power, Alone: true}
+}
+
+// leftWritesUnder returns the failure of the command that a [PowerAlone] follows, if the state has left writes since.
+// That command came before them, so it is no consent to run on them.
+func (b History) leftWritesUnder(request Request) (Release, bool) {
+	if request.Power == Stop || !b.HasLeftWrites() {
+		return Release{}, false
+	}
+	return b.last(func(r Release) bool { return r.State == Failed && r.LeftWrites && r.Request+powerSuffix == request.ID })
 }
 
 // StopAfter begins a release that stops the service, if the newest has failed and left writes. An instance's releases
@@ -77,4 +112,4 @@ func (b History) WayBackFrom(failed Release) (Release, bool) {
 	return b.last(func(r Release) bool { return r.Request == failed.backID() })
 }
 
-func (r Release) backID() string { return r.Request + "/back" }
+func (r Release) backID() string { return r.Request + backSuffix }

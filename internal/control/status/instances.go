@@ -78,6 +78,8 @@ type Standing struct {
 	Sealed bool `json:"sealed,omitempty"`
 	// Unproven, if set, says why a key without an instance may have had one.
 	Unproven string `json:"unproven,omitempty"`
+	// Owed counts the keys that a restore has yet to bring back, and that are refused until then.
+	Owed int `json:"owed,omitempty"`
 	// Closed says that a deletion has begun to stop the instances.
 	Closed bool `json:"closed,omitempty"`
 }
@@ -86,4 +88,11 @@ type Standing struct {
 func (s Standing) DescribeUnproven(service string) string {
 	return fmt.Sprintf("keys without an instance are refused, since the directory may have lost theirs: %s. "+
 		"Otherwise `driftwell recover %s` lets them begin empty", s.Unproven, service)
+}
+
+// DescribeOwed is DescribeUnproven for [Standing.Owed].
+func (s Standing) DescribeOwed(service string) string {
+	return fmt.Sprintf("a restore has yet to bring back %d instances, so their keys are refused. "+
+		"`driftwell restore %s --at now --missing` finishes it, and `driftwell recover %[2]s` lets them begin empty",
+		s.Owed, service)
 }

@@ -59,6 +59,9 @@ func (s Standing) Outcome(name string, asked Command) (warnings []string, _ erro
 		failures = append(failures, fmt.Sprintf("the app did not start in %d of the instances (%s). `driftwell releases %s` "+
 			"says why, and `driftwell restart %s` tries again", len(s.Unstarted), keys, id.InstanceOf(name, first), name))
 	}
+	if s.Owed > 0 {
+		warnings = append(warnings, s.DescribeOwed(name)+".")
+	}
 	if s.Unproven != "" {
 		warnings = append(warnings, s.DescribeUnproven(name)+".")
 	}

@@ -46,6 +46,8 @@ type Launcher struct {
 	// Release is the one that the image, the spec and the secrets belong to.
 	Release id.Release
 	Spec    spec.Spec
+	// HostName, if set, takes the place of the spec's name as the app's host name.
+	HostName string
 	// Service is the spec's name, or an instance's own.
 	Service string
 	// Tenant owns the service, and is empty for the operator's.

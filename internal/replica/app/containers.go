@@ -47,7 +47,7 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 	limits := l.Spec.Resources
 	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, (l.Primary || l.Reader) && l.Spec.Outbound
 	app.Trapped, app.HoldSyncs, app.GivesWay = l.Reader, l.HoldSyncs, l.GivesWay
-	app.Internal.Hosts = l.Spec.InternalHosts()
+	app.HostName, app.Internal.Hosts = l.HostName, l.Spec.InternalHosts()
 	if l.Primary || l.Reader {
 		app.Internal.Carry, app.FindGate = l.Carry, l.FindGate
 	}

@@ -198,7 +198,8 @@ func (d *Directory) askNodes() []id.Site {
 	return slices.Sorted(maps.Keys(silent))
 }
 
-// AcceptLoss takes an operator's word that the keys which the census has not found may begin empty.
+// AcceptLoss takes an operator's word that the keys which the census has not found may begin empty. If there are
+// none, that is said of those which a restore has yet to bring back.
 func (d *Directory) AcceptLoss(ctx context.Context) error {
 	var h header
 	opening := d.stretch()
@@ -208,7 +209,7 @@ func (d *Directory) AcceptLoss(ctx context.Context) error {
 	case d.isSealed(h):
 		return errIncomplete
 	case !h.Unproven:
-		return nil
+		return d.amend(ctx, func(t table) error { return t.editHeader(func(h *header) { h.ForgoesOwed = true }) })
 	}
 	return d.endCensus(ctx, opening)
 }

@@ -68,6 +68,7 @@ type Directory struct {
 	// onceDone is the origin of the last sweep to have reached every instance. It changes only between passes.
 	onceDone string
 	census   census
+	debts    debts
 	// These wake the goroutines that see to claims, and to the list of disks.
 	claimed, disksMayDiffer chan struct{}
 
@@ -196,11 +197,12 @@ func (d *Directory) owns(s catalog.Service) bool {
 func (d *Directory) consider(t table, p catalog.Proposal, full bool) (catalog.Service, catalog.Outcome, error) {
 	h, headerErr := t.header()
 	stored, err := t.get(p.Known.ID.Name)
-	outcome := p.Settle(stored, catalog.DirectoryState{Sealed: d.isSealed(h), Unproven: h.Unproven, Full: full})
+	isOwed, debtsErr := d.debts.includes(t, h, stored)
+	outcome := p.Settle(stored, catalog.DirectoryState{Sealed: d.isSealed(h), Unproven: h.Unproven || isOwed, Full: full})
 	if outcome.Swapped && d.isClosed(h) && addsGroup(p.Known, outcome.Record) {
 		return stored, catalog.Outcome{}, errClosed
 	}
-	return stored, outcome, errors.Join(headerErr, err)
+	return stored, outcome, errors.Join(headerErr, err, debtsErr)
 }
 
 // settle changes the head. The caller holds d.mu.

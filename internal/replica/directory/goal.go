@@ -39,7 +39,9 @@ type goal struct {
 func newGoal(history release.History, stored sweep) goal {
 	g := goal{sweep: stored, wanted: history.Current(), alike: history.SinceChange()}
 	g.inherit, g.followsLoss = release.Inherit(g.wanted), history.FollowsLoss()
-	g.inherit.Unrehearsed = g.wanted.Unrehearsed // The service's own rehearsal says nothing of an instance's data.
+	// The service's own rehearsal says nothing of an instance's data, and a change of power needs none only where the
+	// code is not new. So it is skipped only if the command that brought the code said so.
+	g.inherit.Unrehearsed = g.alike[0].Unrehearsed && g.alike[0].Power() == ""
 	if !g.isAlike(stored.Origin) {
 		g.sweep = sweep{}
 	}
@@ -93,7 +95,5 @@ func (g goal) taskFor(key string, has catalog.Publication) (_ task, due bool) {
 	case g.wanted.Power() == release.Restart && !g.Done:
 		power = release.Restart
 	}
-	// The release's own ID may be that of a failure in the instance.
-	request := release.Request{ID: g.Origin + "/power", Reason: string(power), Power: power, Alone: true}
-	return task{key: key, request: request, onlyPower: true}, power != ""
+	return task{key: key, request: release.PowerAlone(g.Origin, power), onlyPower: true}, power != ""
 }

@@ -187,3 +187,20 @@ func TestNoConsentReachesAnInstanceThatIsRestoredAfterItsCommand(t *testing.T) {
 		give()
 	}
 }
+
+func TestCodeThatIsNewToAnInstanceIsRehearsedWhicheverCommandBringsIt(t *testing.T) {
+	declared := testkit.Must(spec.Parse("", []byte("name: a\nimage: a\nport: 1\nstate: /data\ninstances: {key: host}")))
+	old := release.Found(release.Request{ID: "old", Code: &release.Code{Spec: declared}}, time.Time{})
+	code := &release.Code{Spec: declared, ImageDigest: "new"}
+	for _, request := range []release.Request{
+		{ID: "restart", Power: release.Restart}, {ID: "retry", Code: code, Incomplete: true},
+	} {
+		service := release.Found(release.Request{ID: "new", Code: code}, time.Time{})
+		service, r, err := service.Begin(request, time.Time{})
+		testkit.Check(t, err)
+		next, _ := newGoal(service.Promote(r.Number), sweep{}).taskFor("ada", catalog.Publication{Origin: "old"})
+		if _, r, err := old.Begin(next.request, time.Time{}); err != nil || r.ImageDigest != "new" || r.Unrehearsed {
+			t.Errorf("after a %s, the instance begins %+v (%v)", request.ID, r, err)
+		}
+	}
+}

@@ -1,17 +1,20 @@
 package directory
 
 // A service that was gone comes back with an empty directory, and its instances follow one by one. That state is
-// archived like any other. So the volume says which keys are to come, for a later restore to a time in between.
+// archived like any other. So the volume says which keys are to come, for a later restore to a time in between,
+// and so that no client's request makes an empty instance for one of them.
 
 import (
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -22,11 +25,8 @@ const owedName = "owed"
 // Restore reads the directory in a volume that has been rebuilt for a time. It then removes the directory, unless it is
 // that of the name's present service: one that is deployed anew has none of those instances.
 func Restore(head *volume.View, present catalog.Service, at time.Time) (founding.Listing, error) {
-	debts, l := table{view: head}, founding.Listing{Owed: map[string]time.Time{}}
-	stored, err := debts.read(owedName)
-	if err == nil && stored != nil {
-		err = json.Unmarshal(stored, &l.Owed)
-	}
+	owed, err := readOwed(head)
+	debts, l := table{view: head}, founding.Listing{Owed: owed}
 	if err != nil {
 		return l, err
 	}
@@ -55,12 +55,62 @@ func Restore(head *volume.View, present catalog.Service, at time.Time) (founding
 	for _, key := range l.Keys {
 		all[key] = at
 	}
-	if stored, err = json.Marshal(all); err != nil {
+	stored, err := json.Marshal(all)
+	if err != nil {
 		return l, err
 	}
 	l.Files = append(l.Files, debts.folder())
 	return l, debts.write(owedName, stored)
 }
+
+// readOwed returns the keys that a restore set out to bring back, and the time of each.
+func readOwed(view *volume.View) (map[string]time.Time, error) {
+	owed := map[string]time.Time{}
+	stored, err := table{view: view}.read(owedName)
+	if err == nil && stored != nil {
+		err = json.Unmarshal(stored, &owed)
+	}
+	return owed, err
+}
+
+// debts keeps the result of [readOwed], which does not change while a group lasts.
+type debts struct {
+	keys atomic.Pointer[map[string]time.Time]
+}
+
+// in returns the keys that may not begin empty, unless they have had an instance here.
+func (d *debts) in(t table, h header) (map[string]time.Time, error) {
+	if h.ForgoesOwed {
+		return nil, nil
+	} else if known := d.keys.Load(); known != nil {
+		return *known, nil
+	}
+	keys, err := readOwed(t.view)
+	if err == nil {
+		d.keys.Store(&keys)
+	}
+	return keys, err
+}
+
+// includes reports whether a restore has yet to bring back the instance of a record's key.
+func (d *debts) includes(t table, h header, record catalog.Service) (bool, error) {
+	keys, err := d.in(t, h)
+	_, isListed := keys[id.KeyOf(record.ID.Name)]
+	return isListed && !hasServed(record), err
+}
+
+// count returns how many keys that holds for.
+func (d *debts) count(t table, h header) (int, error) {
+	keys, err := d.in(t, h)
+	if err != nil || len(keys) == 0 {
+		return 0, err
+	}
+	l := founding.Listing{Owed: maps.Clone(keys)}
+	err = t.addTo(&l)
+	return len(l.Owed), err
+}
+
+func hasServed(record catalog.Service) bool { return len(archive.OwnerOf(record).Served()) > 0 }
 
 // addTo also takes the keys that have had an instance here off those that are owed.
 func (t table) addTo(l *founding.Listing) error {
@@ -75,12 +125,13 @@ func (t table) addTo(l *founding.Listing) error {
 	return t.scan(func(found row) error {
 		if found.state == catalog.Ready {
 			l.Keys = append(l.Keys, found.key)
+			delete(l.Owed, found.key)
 		}
 		if _, isOwed := l.Owed[found.key]; !isOwed {
 			return nil
 		}
 		record, err := t.decode(found)
-		if len(archive.OwnerOf(record).Served()) > 0 {
+		if hasServed(record) {
 			delete(l.Owed, found.key)
 		}
 		return err

@@ -74,7 +74,13 @@ type Standing = status.Standing
 func (d *Directory) Standing(ctx context.Context) (s Standing, err error) {
 	err = d.read(ctx, func(t table) error {
 		seen, err := d.survey(t)
-		s = seen.standing
+		if err != nil {
+			return err
+		}
+		h, err := t.header()
+		if s = seen.standing; err == nil {
+			s.Owed, err = d.debts.count(t, h)
+		}
 		return err
 	})
 	return s, err

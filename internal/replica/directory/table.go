@@ -35,6 +35,8 @@ type header struct {
 	Unproven bool    `json:"unproven,omitempty"`
 	Closing  closing `json:"closing,omitzero"`
 	Sweep    sweep   `json:"sweep,omitzero"`
+	// ForgoesOwed says that an operator has let the keys begin empty that a restore has yet to bring back.
+	ForgoesOwed bool `json:"forgoes_owed,omitempty"`
 	// Latecomers are given no consent by the sweep.
 	Latecomers latecomers `json:"latecomers,omitempty"`
 }

@@ -10,6 +10,7 @@ import (
 	"math"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/deployjobs"
 	"github.com/driftwell/driftwell/internal/replica/follow"
@@ -31,6 +32,8 @@ type Material struct {
 	SkippedJobs []string
 	// Restored says that State goes on with the ledger of a snapshot.
 	Restored bool
+	// Marks are the snapshot's. They are nil if the command is too old to pass them on, or to compare the specs.
+	Marks *operator.Marks
 	// LedgerBytes, if set, is the most that the service's limits.ledger can have been. Its present
 	// one is no bound, since IDs are kept when that is lowered.
 	LedgerBytes int64
@@ -75,10 +78,11 @@ func (s *Staged) Finish(history release.History) error {
 // RestoreLedger gives a new incarnation the request IDs of the snapshot that it
 // begins from, so that a retry of a write in that snapshot does not run again.
 func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
-	const slackBytes = 256 << 10 // a ledger is a little over its budget when it is full
+	const slackBytes = 256 << 10  // a ledger is a little over its budget when it is full
+	kept := systemfile.LeftWrites // for the founder to see
 	err := tarball.ImportSystem(ctx, head, tar, 2*min(budgetBytes, math.MaxInt64/4)+slackBytes)
 	if err == nil {
-		err = errors.Join(systemfile.RemoveAll(head), ledger.Rebase(head, systemfile.DeployJobs.Name()))
+		err = errors.Join(systemfile.RemoveAll(head, kept), ledger.Rebase(head, kept.Name(), systemfile.DeployJobs.Name()))
 	}
 	if err != nil {
 		return fmt.Errorf("restore the request IDs, which must fit the disk, and any tenant's terms: %w", err)

@@ -41,6 +41,8 @@ type Contents struct {
 	Stream io.Reader
 	// Restored says that Stream is from a backup, which may hold directories that a release has given up.
 	Restored bool
+	// MayCover says that Stream goes with the spec's mounts, or that its owner lets those hide its layers' files.
+	MayCover bool
 }
 
 // Populate fills a new volume.
@@ -63,6 +65,11 @@ func Populate(ctx context.Context, head *volume.View, c Contents) error {
 			return err
 		}
 		if err := cmp.Or(t.checkForStrays(volume.RootInode, "."), t.checkNotNested(), t.checkImported()); err != nil {
+			return err
+		}
+	}
+	if c.Stream != nil && !c.MayCover {
+		if err := t.checkUncovered(); err != nil {
 			return err
 		}
 	}

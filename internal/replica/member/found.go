@@ -20,6 +20,8 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -38,7 +40,10 @@ func (m *Member) CreateVolume(ctx context.Context, with founding.Material) error
 		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
 	}
 	if with.Staged != nil {
-		err := with.Staged.Finish(release.Found(with.First, m.node.WallClock.Now()))
+		err := with.CheckKey(with.Staged.Head)
+		if err == nil {
+			err = with.Staged.Finish(release.Found(with.First, m.node.WallClock.Now()))
+		}
 		if err == nil {
 			err = m.Adopt(with.Staged)
 		}
@@ -74,6 +79,7 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, with founding.Mater
 		return err
 	}
 	contents := layout.Contents{Spec: *m.Spec(), Image: img, Stream: with.State, Restored: with.Restored}
+	contents.MayCover = with.Marks != nil || with.First.Forced
 	if err := layout.Populate(ctx, head, contents); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)
 	}
@@ -82,6 +88,9 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, with founding.Mater
 	}
 	if with.Restored {
 		if err := founding.RestoreLedger(ctx, head, with.State, cmp.Or(with.LedgerBytes, math.MaxInt64)); err != nil {
+			return err
+		}
+		if err := cmp.Or(with.CheckKey(head), restoreMarks(head, with.Marks)); err != nil {
 			return err
 		}
 	}
@@ -116,6 +125,18 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, with founding.Mater
 			m.node.Self, diskspace.ErrDiskFull)
 	}
 	return follow.Found(v, driver.FoundingMark())
+}
+
+// restoreMarks follows [founding.RestoreLedger].
+func restoreMarks(head *volume.View, marks *operator.Marks) error {
+	if marks != nil {
+		return errors.Join(systemfile.LeftWrites.Remove(head), statecheck.RestoreLeftovers(head, marks.Leftovers))
+	}
+	if _, err := systemfile.LeftWrites.Stat(head); err == nil {
+		return errors.New("the backup has writes of a later release than its own, and this driftwell command is too " +
+			"old to keep the app from running on them; restore it with the cluster's version")
+	}
+	return nil
 }
 
 func (m *Member) hasRoomForFirstWrite(stats volume.Stats) bool {

@@ -6,7 +6,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,7 +162,7 @@ func (s *Sandbox) Mount(kind string, view *volume.View, options capture.Options)
 // BareLauncher returns a launcher that still lacks the release's image and secrets.
 func (s *Sandbox) BareLauncher(r release.Release, kind string) app.Launcher {
 	l := app.Launcher{
-		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Tenant: s.Tenant, Spool: s.Spool,
+		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Tenant: s.Tenant, Spool: s.Spool, HostName: r.Former.HostName,
 		Output: s.Output.From(kind), Primary: kind == Primary, Parsers: &s.parsers,
 		FindGate: s.FindGate, Service: s.Service.Name,
 	}
@@ -185,8 +184,8 @@ func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) 
 		for _, name := range append([]string{spec.ArchiveKeyIDSecret, spec.ArchiveKeySecret}, r.Withheld...) {
 			delete(l.Secrets, name)
 		}
-		if r.Spec.HasInstances() {
-			l.Secrets[spec.InstanceVariable] = cmp.Or(id.KeyOf(s.Service.Name), spec.TrialKey)
+		if key := r.NamesIn(s.Service.Name).Key; key != "" {
+			l.Secrets[spec.InstanceVariable] = key
 		}
 		l.Image, err = s.Image(ctx, r.ImageDigest)
 	}

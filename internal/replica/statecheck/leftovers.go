@@ -36,6 +36,14 @@ func LoadLeftovers(view *volume.View) (l Leftovers) {
 
 func (l Leftovers) isOpen() bool { return len(l.Marks)%2 == 1 }
 
+func (l Leftovers) has(inode volume.Inode) bool {
+	marksBelow, isMark := slices.BinarySearch(l.Marks, inode)
+	if isMark { // A restored mark is the number of the first file of its run.
+		marksBelow++
+	}
+	return marksBelow%2 == 1
+}
+
 // Mark records whether the files that are made in head from now on are leftovers.
 func (l Leftovers) Mark(head *volume.View, areLeftovers bool) error {
 	if l.isOpen() == areLeftovers {
@@ -62,16 +70,12 @@ func (l Leftovers) TakeOver(head *volume.View, isNewCode bool) error {
 
 // Discount returns a start's figures, with nothing found if the oldest and the newest that it found are leftovers.
 func (l Leftovers) Discount(mount capture.Stats) capture.Stats {
-	isLeftover := func(inode volume.Inode) bool {
-		marksBelow, _ := slices.BinarySearch(l.Marks, inode)
-		return marksBelow%2 == 1
-	}
-	if isLeftover(mount.OldestFound) && isLeftover(mount.NewestFound) {
+	if l.has(mount.OldestFound) && l.has(mount.NewestFound) {
 		mount.Found = 0
 	}
 	mount.FoundIn = maps.Clone(mount.FoundIn)
 	maps.DeleteFunc(mount.FoundIn, func(_ string, finds capture.Finds) bool {
-		return isLeftover(finds.Oldest) && isLeftover(finds.Newest)
+		return l.has(finds.Oldest) && l.has(finds.Newest)
 	})
 	return mount
 }

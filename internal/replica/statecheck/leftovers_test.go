@@ -1,10 +1,12 @@
 package statecheck
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -36,4 +38,33 @@ func TestOnlyTheFilesOfFailedTrialStartsAreLeftovers(t *testing.T) {
 	expect(wrong, wrong, 0)
 	testkit.Check(t, load().TakeOver(head, true))
 	expect(wrong, wrong, 1)
+}
+
+func TestLeftoversOutlastABackupThatNumbersTheFilesAnew(t *testing.T) {
+	newHead := func() *volume.View {
+		return testkit.Must(testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{})).Head())
+	}
+	head, restored := newHead(), newHead()
+	create := func(view *volume.View, name string) volume.Inode {
+		return testkit.Must(view.Create(volume.RootInode, name, volume.NewFile{Mode: 0o600}, 0)).Inode
+	}
+	testkit.Must(head.Link(create(head, "b"), volume.RootInode, "y", 0))
+	create(head, "e")
+	testkit.Check(t, LoadLeftovers(head).Mark(head, true))
+	create(head, "z")
+	create(head, "a")
+	testkit.Must(head.Link(create(head, "c"), volume.RootInode, "f", 0))
+
+	var backup bytes.Buffer
+	testkit.Check(t, tarball.Export(t.Context(), head, volume.RootInode, &backup))
+	testkit.Check(t, tarball.Import(t.Context(), restored, &backup, tarball.Options{}))
+	testkit.Check(t, RestoreLeftovers(restored, testkit.Must(LoadLeftovers(head).InOrder(head))))
+	create(restored, "later")
+	for name, want := range map[string]uint64{"a": 0, "b": 1, "c": 0, "e": 1, "f": 0, "y": 1, "z": 0, "later": 1} {
+		inode := testkit.Must(restored.Lookup(volume.RootInode, name)).Inode
+		got := LoadLeftovers(restored).Discount(capture.Stats{Found: 1, OldestFound: inode, NewestFound: inode})
+		if got.Found != want {
+			t.Errorf("%s counts as %d files of data", name, got.Found)
+		}
+	}
 }

@@ -28,6 +28,9 @@ var (
 	Logout    = declare("logout", 64<<10) // which only a volume of 0.5.0 has
 	SlowStart = declare("slow-start", 64<<10)
 
+	// LeftWrites is only in a backup, which a program that does not know it therefore refuses.
+	LeftWrites = declare("left-writes", 64)
+
 	// DeployJobs says what has been done to the app's data, and so goes wherever that does.
 	DeployJobs = declare("deploy-jobs", 1<<20)
 
