@@ -6,8 +6,8 @@
 
 **Cause.** That name is no claim, and its parent was tried only after the mirror had denied it. A mirror that is sealed, in a roll call or not loaded denies nothing.
 
-**Fix.** The parent is tried then too. If the name can be neither placed nor denied, as while its service is being made, a client that has not agreed to HTTP by ALPN is reset.
+**Fix.** The parent is tried then too. If the name can be neither placed nor denied, as while its service is being made, a client that has neither agreed to HTTP by ALPN nor begun with a request is reset. At first we reset every client without ALPN. An independent test showed that a load balancer's health check then failed at every gateway, if it used a name that was no service's.
 
-**Cost.** An HTTPS client without ALPN gets a reset in place of 503 for such a name.
+**Cost.** Under such a name, an HTTPS client without ALPN is reset unless its first record has a whole request line, and comes within two seconds.
 
-**Test.** `TestATLSPortIsFoundThoughTheMirrorCanDenyNoName`.
+**Test.** `TestATLSPortIsFoundThoughTheMirrorCanDenyNoName`, `TestUnderANameThatCannotBePlacedOnlyHTTPIsAnswered`.

@@ -71,7 +71,7 @@ func (p *plainPort) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	secure, isSecure := conn.(*tls.Conn)
+	secure, isSecure := conn.(interface{ ConnectionState() tls.ConnectionState })
 	if !isSecure {
 		return &plainConn{Conn: conn, port: p}, nil
 	}

@@ -44,8 +44,8 @@ func BeginRaw(conn net.Conn) (client string) {
 type Diversion struct {
 	// Wants is asked about the name that a client has sent. It must not block.
 	Wants func(host string) bool
-	// MayWant, if set, also holds for a name that cannot be placed yet. Unless its client has agreed to speak HTTP, it
-	// is diverted too, since it would take the server's error and clean end for an app's.
+	// MayWant, if set, also holds for a name that cannot be placed yet. Unless its client speaks HTTP, it is reset,
+	// since it would take the server's error and clean end for an app's.
 	MayWant func(host string) bool
 	// Serve takes over such a connection, on a goroutine of its own.
 	Serve            func(conn *tls.Conn, host string)
@@ -110,13 +110,17 @@ func (l *Diverter) shakeHands(raw net.Conn) {
 	err := conn.HandshakeContext(l.ctx)
 	state := conn.ConnectionState()
 	isChallenge := state.NegotiatedProtocol == acmez.ACMETLS1Protocol
-	mayBeRaw := state.NegotiatedProtocol == "" && to.MayWant != nil && to.MayWant(state.ServerName)
-	if err != nil || isChallenge || !mayBeRaw && !to.Wants(state.ServerName) {
+	switch {
+	case err != nil || isChallenge:
 		l.offer(conn, nil)
-		return
+	case to.Wants(state.ServerName):
+		_ = conn.SetDeadline(time.Time{}) // fails only if the next read will
+		to.Serve(conn, state.ServerName)
+	case state.NegotiatedProtocol == "" && to.MayWant != nil && to.MayWant(state.ServerName):
+		l.offerIfHTTP(conn)
+	default:
+		l.offer(conn, nil)
 	}
-	_ = conn.SetDeadline(time.Time{}) // fails only if the next read will
-	to.Serve(conn, state.ServerName)
 }
 
 // Accept implements [net.Listener].

@@ -36,6 +36,7 @@ func startSecure(t *testing.T, server *http.Server) *securePort {
 	limited := LimitClients(server, testkit.Must(net.Listen("tcp", "127.0.0.1:0")), ample)
 	diverter := Divert(limited, server.TLSConfig.Clone(), Diversion{
 		Wants: func(string) bool { return false }, HandshakeTimeout: time.Minute,
+		MayWant: func(host string) bool { return host == "unplaced" },
 	})
 	p.Add(server)
 	listener := testkit.Must(p.Plain(server, diverter, nil))
