@@ -22,8 +22,8 @@ const keptLockMessage = "the primary serves all reads for now, because the app k
 	"half way through a job; if its store keeps that lock for life, set `readers: snapshot`"
 
 const lastingWorkMessage = "the primary serves all reads for now, because the app may be half way through a " +
-	"message on a connection that is still open, or a write whose response goes on; list subscriptions under " +
-	"`reads`, and beside WebSockets or ports use file locks and `readers: live`"
+	"message on a connection that is still open, or a write whose response goes on, or a slow write or a command; " +
+	"list subscriptions under `reads`, and beside WebSockets or ports use file locks and `readers: live`"
 
 // WatchedMount is as much of a [Mount] as it takes to tell what the app is doing.
 type WatchedMount interface {

@@ -127,3 +127,16 @@ func TestAFileThatIsNotKnownToBeDisposableIsNot(t *testing.T) {
 	g.wantRefusal("/value", 0, briefly)
 	g.wantEvent(EventRestarted, `stored through mmap into "lock.mdb"`)
 }
+
+// The start changes nothing while the table is empty.
+func TestASnapshotStopsAnsweringThoughNoSuccessorCanStart(t *testing.T) {
+	t.Parallel()
+	const start = "START=CREATE TABLE IF NOT EXISTS t (n); DELETE FROM t WHERE rowid > 0"
+	g := newRig(t, imageOf(t, sqlApp), spec.ReadersSnapshot, "JOURNAL=delete", start)
+	g.wantRead(count, g.write("/sql", "SELECT 1"), "0")
+	g.write("/sql", "INSERT INTO t DEFAULT VALUES")
+	eventually(t, "the old state is no longer served", func() bool {
+		_, _, err := g.read(count, 0, briefly)
+		return err != nil && !g.Stats().Running
+	})
+}

@@ -59,6 +59,9 @@ type instance struct {
 	retired bool      // it will admit no read again
 	fault   error     // why it was retired, if something went wrong
 
+	// leftBehind is since when it has been unable to move to a later version that it could show, if it has.
+	leftBehind time.Time
+
 	failuresInARow int
 	isProbed       bool // `health` is being asked
 }

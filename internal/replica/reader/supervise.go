@@ -34,7 +34,7 @@ func (r *Reader) supervise() {
 		}
 		r.mu.Lock()
 		next := earliest(r.demoteIfLockedOut(time.Now()), r.stopIfIdle(time.Now()), r.dropSpareIfUnused(time.Now()),
-			r.advanceIfDue(time.Now()), r.startIfDue(time.Now()))
+			r.advanceIfDue(time.Now()), r.stopIfLeftBehind(time.Now()), r.startIfDue(time.Now()))
 		r.mu.Unlock()
 		timer.Stop()
 		if !next.IsZero() {
@@ -72,6 +72,26 @@ func (r *Reader) stopIfIdle(now time.Time) (next time.Time) {
 	}
 	// A slow start must not use up the time.
 	if deadline := r.lastRead.Add(time.Duration(r.schedule.start) + timeout); now.Before(deadline) {
+		return deadline
+	}
+	r.retire(in)
+	return never
+}
+
+// stopIfLeftBehind ends a container that no successor has replaced in the time that this should take. Reads that need
+// no version would otherwise get its state for as long as successors fail.
+func (r *Reader) stopIfLeftBehind(now time.Time) (next time.Time) {
+	in := r.current
+	if in == nil {
+		return never
+	}
+	if !r.outdated(in) || in.advances() && in.stuck.IsZero() {
+		in.leftBehind = never
+		return never
+	}
+	in.leftBehind = earliest(in.leftBehind, now)
+	start := time.Duration(r.schedule.start)
+	if deadline := in.leftBehind.Add(maxWithheld + restAfter(start) + 2*start); now.Before(deadline) {
 		return deadline
 	}
 	r.retire(in)
@@ -184,7 +204,7 @@ func (r *Reader) advance(in *instance) {
 	now := time.Now()
 	switch {
 	case err == nil:
-		in.at, in.moved, in.stuck = to, now, never
+		in.at, in.moved, in.stuck, in.leftBehind = to, now, never, never
 		r.stats.Advances++
 		r.schedule.advance.add(min(now.Sub(began), 4*time.Duration(r.schedule.advance)), 8)
 	case errors.Is(err, capture.ErrLockHeld), errors.Is(err, capture.ErrLockTaken):

@@ -188,7 +188,8 @@ func (j *Judge) EndCut(now time.Duration, c *Cut) Actions {
 	if !hidesOwnWork && !j.hidesWrite { // Readers lack only a write of which the primary would show half.
 		wait = j.cfg.LongestWrite
 	}
-	hidesForLong := j.IsHiding() && (hidesOwnWork || j.lingering > 0)
+	hidesBehindWork := j.lingering > 0 || j.commands > 0 || j.hidesWrite && !c.noWork
+	hidesForLong := j.IsHiding() && (hidesOwnWork || hidesBehindWork)
 	switch {
 	case !j.cfg.HasReaders || !hidesForLong:
 		j.remindAt = 0

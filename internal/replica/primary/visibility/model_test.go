@@ -134,7 +134,7 @@ func (m *model) cut(meanwhile func()) {
 		m.Fatalf("backups are told %+v", v)
 	case v.HoldForRelease != 0:
 		m.Fatal("an app that only works when asked has lost its live readers for good")
-	case m.lingering > 0 && !reminder.WantsCut:
+	case (m.lingering+m.commands > 0 || m.writes > 0 && m.hidesWrite) && !reminder.WantsCut:
 		m.Fatal("readers will not hear that cuts are hidden from them")
 	}
 }
