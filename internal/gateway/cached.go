@@ -34,12 +34,17 @@ func (v *clientRequest) cacheScope() cache.Scope {
 	}
 }
 
+// cachedFor returns the kept responses that might suit a request.
+func (s *serviceState) cachedFor(svc Service, route spec.Route, r *http.Request) []*cache.Entry {
+	if !s.hasCached.Load() || route.Write || svc.mayBePrivate() || !cache.IsPlainGet(r) {
+		return nil
+	}
+	return s.cache.Variants(svc.cacheKey(r.Host, pathAndQuery(r)))
+}
+
 // serveCached reports whether it has answered the request with a kept response.
 func (v *clientRequest) serveCached(route spec.Route) bool {
-	if !v.state.hasCached.Load() || route.Write || v.svc.mayBePrivate() || !cache.IsPlainGet(v.r) {
-		return false
-	}
-	variants := v.state.cache.Variants(v.cacheKey())
+	variants := v.state.cachedFor(v.svc, route, v.r)
 	if len(variants) == 0 {
 		return false
 	}

@@ -33,7 +33,8 @@ func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 	state := g.stateOf(svc.ID)
 	svc = state.newestRules.update(svc)
 	route := svc.Router.Route(r)
-	if route.NeedsBody(r) {
+	mayPassThrottle := isLocation(r) || route.Queue != "" || len(state.cachedFor(svc, route, r)) > 0
+	if route.NeedsBody(r) || mayPassThrottle {
 		return nil
 	}
 	retrySeconds, refused := state.throttle(svc, route).refuses(r)

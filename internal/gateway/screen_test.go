@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -86,6 +87,30 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 		<-time.After(screenFor)
 		if w.Refusing() {
 			t.Error("the gateway still wants to be asked after the overload")
+		}
+	})
+}
+
+func TestWhatNeedsNoThrottleIsNotRefusedBelowTheServer(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		const queued = "writes: [{match: POST /always, consistency: eventual, queue: always}]\n"
+		s := newShelfWorld(t, queued, "Cache-Control", "max-age=60")
+		s.svc.Spec.Readers = spec.ReadersNone
+		s.get("/eventual")
+		state := s.services["shop"]
+		for _, full := range []*throttle{&state.writes, &state.primaryReads} {
+			fill(t, full)
+		}
+		for r, want := range map[*http.Request]bool{
+			request(http.MethodPost, "/", ""):                    true,
+			request(http.MethodPost, "/always", ""):              false,
+			request(http.MethodGet, "/eventual?other", ""):       true,
+			request(http.MethodGet, "/eventual", ""):             false,
+			request(http.MethodGet, locationPrefix+"ticket", ""): false,
+		} {
+			if got := s.Refuse(nil, r) != nil; got != want {
+				t.Errorf("%s %s is refused: %t", r.Method, r.URL, got)
+			}
 		}
 	})
 }

@@ -851,6 +851,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The spec that `init` wrote hid a client's own write](inits-spec-hid-a-clients-own-write.md)
 - [A mutation hid in a block string](a-mutation-hid-in-a-block-string.md)
 - [A lock on a directory hid nothing](a-lock-on-a-directory-hid-nothing.md)
+- [The shortcut for refusals refused queued writes](the-shortcut-refused-queued-writes.md)
 - [Readers served a withdrawn page for ever](readers-served-a-withdrawn-page-for-ever.md)
 - [A redirect passed for one to itself](a-redirect-passed-for-one-to-itself.md)
 - [A chunked write in HTTP/1.0 lost its body](a-chunked-write-in-http-1.0-lost-its-body.md)
