@@ -100,6 +100,7 @@ func TestAFullPrimaryGoesToABackupThatHasJustEnoughRoom(t *testing.T) {
 		for _, m := range c.machines {
 			m.disk.SetCapacity(m.disk.Used() + 300<<20)
 		}
+		time.Sleep(5 * time.Second) // What the nodes said before is stale by then.
 		primary.disk.SetCapacity(primary.disk.Used() + 200<<20)
 		c.awaitStore(primary, "1", "")
 		time.Sleep(time.Minute)

@@ -63,7 +63,8 @@ func tryGrant(ctx context.Context, client *clientv3.Client, p placement.Permit) 
 		return conflictf("other copies hold the permits for %s and %s, or the room on %s", p.From, p.To, p.Node)
 	}
 	p.Queued = verdict == placement.NextInLine
-	if p.Queued && p.Gain == 0 { // Its place would be kept from nobody, and to store it would make others lose their races.
+	// Such a place would be kept from nobody, and to store it would make others lose their races.
+	if p.Queued && p.Gain == 0 {
 		return ErrNextInLine
 	}
 	if own.lease != clientv3.NoLease && !own.Queued {
