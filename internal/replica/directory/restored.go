@@ -41,14 +41,15 @@ func Restore(head *volume.View, present catalog.Service, at time.Time) (founding
 			err = t.addTo(&l)
 		}
 	}
+	isPresent := l.Since == 0 || l.Since == present.DeployedAs
 	for _, folder := range folders {
-		if l.Since == 0 || l.Since == present.DeployedAs {
+		if isPresent {
 			l.Files = append(l.Files, folder.Name)
 		} else if err == nil {
 			err = removeFolder(head, folder)
 		}
 	}
-	if err != nil || present.State == catalog.Ready || len(l.Keys)+len(l.Owed) == 0 {
+	if err != nil || present.State == catalog.Ready && isPresent || len(l.Keys)+len(l.Owed) == 0 {
 		return l, err
 	}
 	all := maps.Clone(l.Owed)

@@ -42,3 +42,18 @@ func TestAnUnfinishedRestoreOwesItsKeysToTheNext(t *testing.T) {
 	restore(second, map[string]time.Time{"key-2": first, "key-3": first}, "key-0")
 	restore(third, map[string]time.Time{"key-0": second, "key-2": first, "key-3": first})
 }
+
+func TestARestoreInPlaceToBeforeADeletionOwesTheKeysOfThatTime(t *testing.T) {
+	v := testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{}))
+	defer func() { testkit.Check(t, v.Close()) }()
+	rows := table{view: testkit.Must(v.Head()), parent: catalog.Service{DeployedAs: 1}}
+	defer rows.view.Close()
+	testkit.Check(t, rows.put(usualRecord(0)))
+	for i, present := range []catalog.Service{{DeployedAs: 1}, {DeployedAs: 2}} {
+		present.State = catalog.Ready
+		testkit.Must(Restore(rows.view, present, time.Unix(1, 0)))
+		if owed := testkit.Must(readOwed(rows.view)); len(owed) != i {
+			t.Errorf("in the service that was deployed as %d, it owes %v", present.DeployedAs, owed)
+		}
+	}
+}
