@@ -60,7 +60,10 @@ func TestEveryWayBackHasTheFilesAndTheHostName(t *testing.T) {
 		expectRefusal(c, deployArgs(c, wider, "--import", exported), "`state` would be mounted over", dir)
 	}
 	c.Run("restore", backup)
-	expectFiles(&rig.Service{Cluster: c, Name: "renamed"}, "a backup of a fork", want)
+	restored := &rig.Service{Cluster: c, Name: "renamed"}
+	expectFiles(restored, "a backup of a fork", want)
+	c.Run("restart", restored.Name, "--fresh") // Its release has the number of the first.
+	expectFiles(restored, "a second fresh start", map[string]string{"/var/log/audit.lock": "none"})
 	delete(want, "/etc/hostname") // An export has only files.
 	expectFiles(c.Deploy(spec.With(rig.Spec{"name": "imported"}), "--import", exported), "an import", want)
 }

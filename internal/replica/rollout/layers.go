@@ -22,8 +22,9 @@ import (
 func (r *Rollout) changeFor(pending release.Release) (change layout.Change, err error) {
 	current := r.history().Current()
 	change = layout.Change{Old: current.Spec, Next: pending.Spec, ErasesOld: pending.Layers.ErasesOld}
+	past := pastOf(r.history(), pending)
 	if pending.Layers.Fresh {
-		change.SetAsideAs = fmt.Sprint("-r", pending.Number)
+		change.SetAsideAs = past.Suffix + "-fresh"
 	}
 	change.Image, err = r.cfg.Sandbox.Image(r.ctx, pending.ImageDigest)
 	if err != nil {
@@ -37,7 +38,7 @@ func (r *Rollout) changeFor(pending release.Release) (change layout.Change, err 
 	}
 	view := r.cfg.Store.Volume.View()
 	defer view.Close()
-	err = change.Survey(view, pastOf(r.history(), pending))
+	err = change.Survey(view, past)
 	return change, err
 }
 
