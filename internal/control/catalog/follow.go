@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,8 @@ const (
 	// maxProbesPerSecond is for all of a cluster's nodes together.
 	maxProbesPerSecond = 100
 	reconnectPause     = 200 * time.Millisecond
+	// damagePause is how long a member that has shown damage counts as down.
+	damagePause = 30 * time.Second
 	// fullPause is how often a write is tried again while etcd has no room.
 	fullPause = time.Second
 )
@@ -66,10 +69,11 @@ func (errFull) Is(target error) bool { return target == ErrUnavailable }
 // off for up to two minutes. Racing fresh connections instead finds the nearest
 // working member, and does so as soon as there is one.
 type session struct {
-	client *clientv3.Client
-	ctx    context.Context
-	end    context.CancelCauseFunc
-	member pki.Identity
+	client   *clientv3.Client
+	endpoint string
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	member   pki.Identity
 	// began is when all records had been read.
 	began time.Time
 	// upSince is when the member became part of a quorum, if it has said.
@@ -98,7 +102,15 @@ func (c *Catalog) follow(ctx context.Context) {
 		s, err := c.connect(ctx)
 		if err == nil {
 			reported = false
-			if err := c.mirror(s); ctx.Err() == nil {
+			err := c.mirror(s)
+			if cause := context.Cause(s.ctx); errors.Is(cause, ErrDamaged) {
+				err = cause
+			}
+			if errors.Is(err, ErrDamaged) {
+				c.damagedAt[s.endpoint], c.reached = time.Now(), bookmark{}
+				c.config.Logger.Error("a member of the catalog is damaged, and must be replaced",
+					"endpoint", s.endpoint, "error", err)
+			} else if ctx.Err() == nil {
 				c.config.Logger.Info("lost a member of the catalog, and looking for another", "error", err)
 			}
 		} else if !reported && ctx.Err() == nil {
@@ -121,7 +133,11 @@ func (c *Catalog) connect(ctx context.Context) (*session, error) {
 		err     error
 	}
 	results := make(chan result)
-	for _, endpoint := range c.config.Endpoints {
+	endpoints := slices.DeleteFunc(slices.Clone(c.config.Endpoints), func(endpoint string) bool {
+		at, wasDamaged := c.damagedAt[endpoint]
+		return wasDamaged && time.Since(at) < damagePause
+	})
+	for _, endpoint := range endpoints {
 		go func() {
 			s, err := c.dial(ctx, endpoint)
 			if err == nil {
@@ -135,8 +151,8 @@ func (c *Catalog) connect(ctx context.Context) (*session, error) {
 		}()
 	}
 	var winner *session
-	failure := errors.New("no endpoints")
-	for range c.config.Endpoints {
+	failure := errors.New("no endpoints that are sound")
+	for range endpoints {
 		switch r := <-results; {
 		case r.err != nil:
 			failure = r.err
@@ -154,6 +170,7 @@ func (c *Catalog) connect(ctx context.Context) (*session, error) {
 }
 
 func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
+	s := &session{endpoint: endpoint}
 	if !strings.Contains(endpoint, "://") {
 		endpoint = "https://" + endpoint
 	}
@@ -161,7 +178,6 @@ func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
 	if c.config.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: c.config.SourceIP}
 	}
-	s := &session{}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	var dialled atomic.Bool
 	client, err := clientv3.New(clientv3.Config{
@@ -169,6 +185,7 @@ func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
 		TLS:       c.config.TLS,
 		Logger:    zap.NewNop(),
 		DialOptions: []grpc.DialOption{
+			grpc.WithChainUnaryInterceptor(s.checkReply),
 			grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 				// A second connection could lead to a member that has come back with older records.
 				if dialled.Swap(true) {
@@ -191,6 +208,21 @@ func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
 	s.client = client
 	context.AfterFunc(s.ctx, func() { _ = client.Close() })
 	return s, nil
+}
+
+// checkReply ends the session at a damaged record, which no caller then sees.
+func (s *session) checkReply(
+	ctx context.Context, method string, request, reply any,
+	conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	if err := invoke(ctx, method, request, reply, conn, options...); err != nil {
+		return err
+	}
+	err := CheckMessage(reply)
+	if err != nil {
+		s.end(err)
+	}
+	return err
 }
 
 // probe makes a linearizable read, which only a member of a quorum can
@@ -245,6 +277,9 @@ func (c *Catalog) mirror(s *session) error {
 			continue
 		}
 		for _, change := range changes.Events {
+			if err := checkValue(change.Kv.Key, change.Kv.Value); err != nil {
+				return err
+			}
 			if isSealKey(change.Kv.Key) {
 				c.editSeal(func(s *sealState) { s.take(change.Kv) })
 			} else {

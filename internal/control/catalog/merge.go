@@ -180,7 +180,7 @@ func (c *Catalog) compare(ctx context.Context, kv clientv3.KV, key string, mayMe
 		return errBehind
 	default:
 		value, _ := json.Marshal(merged) // plain data
-		writes := []clientv3.Op{clientv3.OpPut(recordsPrefix+key, string(value))}
+		writes := []clientv3.Op{putRecord(recordsPrefix+key, value)}
 		if service, ok := merged.(Service); ok {
 			writes = append(writes, c.claimWrites(service, c.claims(decodeOrZero[Service](stored.Value)))...)
 		}

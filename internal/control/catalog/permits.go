@@ -89,7 +89,7 @@ func putPermit(ctx context.Context, client *clientv3.Client, p placement.Permit,
 	}
 	value, _ := json.Marshal(p) // plain data
 	unchanged := clientv3.Compare(clientv3.ModRevision(permitsPrefix), "<", revision+1).WithPrefix()
-	put, err := client.Txn(ctx).If(unchanged).Then(clientv3.OpPut(permitKey(p), string(value), clientv3.WithLease(lease.ID))).Commit()
+	put, err := client.Txn(ctx).If(unchanged).Then(putRecord(permitKey(p), value, clientv3.WithLease(lease.ID))).Commit()
 	if err == nil && !put.Succeeded {
 		return errRaced
 	}

@@ -21,7 +21,7 @@ import (
 // under recordsPrefix, since they describe one etcd, and no mirror may carry them to another.
 const (
 	sealPrefix = "/driftwell/seal/"
-	// SealKey says whether the catalog is open. To store anything else there seals it, and voids all earlier answers.
+	// SealKey says whether the catalog is open. To store [StateSealed] there seals it, and voids all earlier answers.
 	SealKey = sealPrefix + "state"
 	// answersPrefix has a key for each node that has merged its mirror.
 	answersPrefix = sealPrefix + "answers/"

@@ -81,7 +81,7 @@ func (c *Catalog) changeSite(ctx context.Context, kv clientv3.KV, was Node) erro
 	self.Draining, self.Drains, self.Moves = was.Draining, was.Drains, was.Moves+1
 	value, _ := json.Marshal(self) // plain data
 	unchanged := clientv3.Compare(clientv3.ModRevision(NodesPrefix).WithPrefix(), "<", reply.Header.Revision+1)
-	swap, err := kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(NodesPrefix+string(self.Name), string(value))).Commit()
+	swap, err := kv.Txn(ctx).If(unchanged).Then(putRecord(NodesPrefix+string(self.Name), value)).Commit()
 	if err == nil && swap.Succeeded {
 		if _, err = c.putNode(self); err == nil {
 			c.noteLearnt(nodeKind + string(self.Name))

@@ -96,13 +96,14 @@ func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*ten
 		if sealed != nil && !errors.Is(sealed, ErrSealed) {
 			return sealed
 		}
-		return compareAndSwap(ctx, kv, recordsPrefix+tenantKind+string(name), func(stored []byte) (_ []byte, err error) {
+		key := recordsPrefix + tenantKind + string(name)
+		return compareAndSwap(ctx, kv, key, func(stored []byte) (_ []byte, err error) {
 			record = tenant.Tenant{Name: name}
 			if stored != nil {
 				if err := json.Unmarshal(stored, &record); err != nil {
 					return nil, conflictf("the record of %s cannot be read: %v", name, err)
 				}
-				if bytes.Equal(stored, sent) {
+				if bytes.Equal(stored, summed(key, sent)) {
 					return nil, nil
 				}
 			}
@@ -143,7 +144,7 @@ func (c *Catalog) ChargeTenant(ctx context.Context, name id.Tenant, edit func(*t
 		key := recordsPrefix + tenantKind + string(name)
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		put := clientv3.OpPut(key, string(value))
+		put := putRecord(key, value)
 		reply, err := s.client.Txn(attempt).If(isOpen(), holds(key, presumed)).Then(put).Commit()
 		if err == nil && reply.Succeeded {
 			return c.LearnTenant(record)

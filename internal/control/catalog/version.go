@@ -15,6 +15,10 @@ import (
 // counts as at [version.Oldest]. That is never stored, so one node that is upgraded too far ends none of the others.
 const versionKey = "/driftwell/version"
 
+// reachedPrefix has a key for each version that has been stored, from markedSince on. It stands in for a checksum,
+// which an older program could not pass over in a number.
+const reachedPrefix, markedSince = "/driftwell/reached/", 6
+
 // VersionKeeper is a node's own memory of the cluster's version, which makes up for a catalog that has gone back.
 type VersionKeeper interface {
 	Version() version.Cluster
@@ -102,12 +106,12 @@ func raiseVersion(
 	ctx context.Context, kv clientv3.KV, to version.Cluster, conditions ...clientv3.Cmp,
 ) (version.Cluster, error) {
 	text := fmt.Sprintf("%04d", to) // so that etcd's order of values is that of versions
-	put := clientv3.OpPut(versionKey, text)
+	puts := []clientv3.Op{clientv3.OpPut(versionKey, text), clientv3.OpPut(reachedPrefix+text, "")}
 	isAbsent := clientv3.Compare(clientv3.CreateRevision(versionKey), "=", 0)
 	isLower := clientv3.Compare(clientv3.Value(versionKey), "<", text)
 	_, err := kv.Txn(ctx).If(conditions...).Then(clientv3.OpTxn(
-		[]clientv3.Cmp{isAbsent}, []clientv3.Op{put},
-		[]clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{isLower}, []clientv3.Op{put}, nil)},
+		[]clientv3.Cmp{isAbsent}, puts,
+		[]clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{isLower}, puts, nil)},
 	)).Commit()
 	if err != nil {
 		return 0, err
@@ -115,14 +119,23 @@ func raiseVersion(
 	return readVersion(ctx, kv)
 }
 
-func readVersion(ctx context.Context, kv clientv3.KV) (version.Cluster, error) {
-	reply, err := kv.Get(ctx, versionKey)
+func readVersion(ctx context.Context, kv clientv3.KV, options ...clientv3.OpOption) (version.Cluster, error) {
+	reply, err := kv.Get(ctx, versionKey, options...)
 	if err != nil || len(reply.Kvs) == 0 {
 		return version.Oldest, err
 	}
-	stored, err := strconv.Atoi(string(reply.Kvs[0].Value))
-	if err != nil {
-		return 0, fmt.Errorf("read the cluster's version: %w", err)
+	text := string(reply.Kvs[0].Value)
+	stored, err := strconv.Atoi(text)
+	isSound := err == nil
+	if stored >= markedSince {
+		reached, err := kv.Get(ctx, reachedPrefix+text, options...)
+		if err != nil {
+			return 0, err
+		}
+		isSound = len(reached.Kvs) > 0
+	}
+	if !isSound {
+		return 0, fmt.Errorf("%w: the cluster has never had the version %.20q", ErrDamaged, text)
 	}
 	return max(version.Cluster(stored), version.Oldest), nil
 }

@@ -67,15 +67,15 @@ func (c *Cluster) Start(member int) {
 	config.Credentials, err = credentials.LoadNode(config.Credentials.Dir) // a new process knows only its disk
 	testkit.Check(c.t, err)
 	c.stops[member] = testkit.Run(c.t, func(ctx context.Context) {
-		if err := runBesideForks(ctx, config); err != nil {
+		if err := RunMember(ctx, config); err != nil {
 			c.t.Errorf("%s: %v", config.Name, err)
 		}
 	})
 }
 
-// runBesideForks tries again for a few seconds if a port is taken. A child that another test has just forked,
-// as [testkit.KnownBug] does, keeps a closed listener open until its own program begins.
-func runBesideForks(ctx context.Context, config etcd.Config) error {
+// RunMember is [etcd.Run], but tries again for a few seconds if a port is taken. A child that another test has
+// just forked, as [testkit.KnownBug] does, keeps a closed listener open until its own program begins.
+func RunMember(ctx context.Context, config etcd.Config) error {
 	const tries, pause = 100, 50 * time.Millisecond
 	for try := 1; ; try++ {
 		err := etcd.Run(ctx, config)

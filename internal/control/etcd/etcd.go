@@ -167,6 +167,8 @@ func (c Config) serve(ctx context.Context, g *guard, token string) error {
 			close(superseded)
 		}
 	})
+	damage := make(chan error, 1)
+	background.Go(func() { damage <- c.awaitDamage(ctx, store) })
 	for {
 		revoked := g.revoked.Wait()
 		if len(g.trustedMembers()) < len(trusted) {
@@ -174,6 +176,8 @@ func (c Config) serve(ctx context.Context, g *guard, token string) error {
 		}
 		select {
 		case <-revoked:
+		case err := <-damage:
+			return err
 		case <-superseded:
 			return errSuperseded
 		case <-ctx.Done():

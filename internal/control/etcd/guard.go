@@ -102,7 +102,7 @@ func (g *guard) take(record *mvccpb.KeyValue) {
 
 func (g *guard) options(dir string, start startMark) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(g.guardCall, sealIfRestored(dir), start.interceptor()),
+		grpc.ChainUnaryInterceptor(g.guardCall, refuseDamaged, sealIfRestored(dir), start.interceptor()),
 		grpc.ChainStreamInterceptor(g.guardStream),
 	}
 }
