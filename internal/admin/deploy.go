@@ -112,10 +112,11 @@ func (s *Server) deployFirst(
 	if err := s.chargeCatalog(r.Context(), declared); err != nil {
 		return Deployed{}, err
 	}
-	if _, running := s.deploying.LoadOrStore(declared.Name, true); running {
-		return Deployed{}, errDeploying
+	deploy, releaseName, err := s.holdName(r.Context(), declared.Name)
+	if err != nil {
+		return Deployed{}, err
 	}
-	defer s.deploying.Delete(declared.Name)
+	defer releaseName()
 
 	former, _ := s.Catalog.Service(declared.Name)
 	if err := s.reserveDisk(r.Context(), owner, reservedAs(declared.Name, former), declared); err != nil {
@@ -130,6 +131,7 @@ func (s *Server) deployFirst(
 	s.Catalog.Flush()
 	founded, err := s.found(r, service, first, progress, supply)
 	if err != nil {
+		deploy.hasFailed.Store(true)
 		if failure := s.abandon(steady, s.Catalog.Withdraw, service, err.Error()); failure != nil {
 			s.Logger.Warn("a failed deploy will be cleared up later", "service", service.ID, "error", failure)
 		}

@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+)
+
+func TestADeployWaitsForOneThatIsBeingUndone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, next := new(Server), make(chan error, 1)
+		hold := func() { _, _, err := s.holdName(t.Context(), "shop"); next <- err }
+		first, release, _ := s.holdName(t.Context(), "shop")
+		hold()
+		if err := <-next; !errors.Is(err, errDeploying) {
+			t.Errorf("beside a running deploy, got %v", err)
+		}
+		first.hasFailed.Store(true)
+		go hold()
+		synctest.Wait()
+		release()
+		if err := <-next; err != nil {
+			t.Errorf("after a failed one, got %v", err)
+		}
+	})
+}
