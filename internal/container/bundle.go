@@ -162,6 +162,10 @@ func localFirst(binds []specs.Mount, local []string) []specs.Mount {
 			rest = append(rest, mount)
 		}
 	}
+	// A link may lead /run into another of them. What it covers in turn is on the same overlay as itself.
+	if at := slices.IndexFunc(first, func(mount specs.Mount) bool { return mount.Destination == runDir }); at >= 0 {
+		first = slices.Concat(first[:at], first[at+1:], first[at:at+1])
+	}
 	return append(first, rest...)
 }
 

@@ -2,6 +2,7 @@ package container
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -45,9 +46,17 @@ func TestAnAppAndItsSidecarsShareOneScratchQuota(t *testing.T) {
 }
 
 func TestRunIsInMemoryBesideScratch(t *testing.T) {
-	for _, scratch := range [][]string{{"/work"}, {"/work", "/run"}, {"/work", "/var/run"}} {
+	usual, intoScratch := map[string]string{"var/run": "/run"}, map[string]string{"run": "/work/run"}
+	for _, app := range []struct {
+		scratch []string
+		links   map[string]string
+	}{
+		{[]string{"/work"}, usual}, {[]string{"/work", "/run"}, usual}, {[]string{"/work", "/var/run"}, usual},
+		{[]string{"/work"}, intoScratch}, {[]string{"/work", "/run/lock"}, intoScratch},
+	} {
+		scratch, run := app.scratch, cmp.Or(app.links["run"], "/run")
 		config := probe("write", "/run/secret", "write", "/work/file", "wait", "")
-		config = withLinks(t, config, map[string]string{"var/run": "/run"})
+		config = withLinks(t, config, app.links)
 		config.StateSource, config.RootScratch = t.TempDir(), scratch
 		config.Layer.Dir = "layer"
 		c := start(t, config)
@@ -62,7 +71,7 @@ func TestRunIsInMemoryBesideScratch(t *testing.T) {
 				return err
 			})
 		}))
-		if fmt.Sprint(onDisk) != "[file]" || len(testkit.Must(os.ReadFile(root+"/run/secret"))) == 0 {
+		if fmt.Sprint(onDisk) != "[file]" || len(testkit.Must(os.ReadFile(root+run+"/secret"))) == 0 {
 			t.Errorf("with the scratch %v, the node's disk has %v", scratch, onDisk)
 		}
 	}
