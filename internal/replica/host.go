@@ -38,6 +38,8 @@ import (
 
 const (
 	tickInterval = time.Second
+	// imageScrubRest is the time between two passes over the images.
+	imageScrubRest = 10 * time.Minute
 	// minScrubGap keeps scrubbing cheap however many members there are.
 	minScrubGap   = 2 * time.Second
 	mountRetryGap = 3 * time.Second
@@ -128,6 +130,7 @@ func (h *Host) Run(ctx context.Context) error {
 	background.Go(func() { h.Health.Run(ctx) })
 	background.Go(func() { h.Balancer.Run(ctx) })
 	background.Go(func() { h.keepScrubbing(ctx) })
+	background.Go(func() { h.keepScrubbingImages(ctx) })
 	background.Go(func() { h.keepRetryingMounts(ctx) })
 	background.Go(func() { h.keepTendingUnread(ctx) })
 	background.Go(func() { h.followNodes(ctx) })
@@ -203,6 +206,22 @@ func (h *Host) keepScrubbing(ctx context.Context) {
 		for _, m := range h.allMembers() {
 			if !notify.Sleep(ctx, max(minScrubGap, m.Scrub(ctx))) {
 				return
+			}
+		}
+	}
+}
+
+// keepScrubbingImages reads each image that is in use from the disk, at the pace of a volume's scrub.
+func (h *Host) keepScrubbingImages(ctx context.Context) {
+	pause := func() { notify.Sleep(ctx, store.ScrubStepInterval) }
+	for notify.Sleep(ctx, imageScrubRest) {
+		scrubbed := map[string]bool{}
+		for _, m := range h.allMembers() {
+			for _, digest := range m.ImagesInUse() {
+				if !scrubbed[digest] && ctx.Err() == nil {
+					scrubbed[digest] = true
+					m.Sandbox.ScrubImage(ctx, digest, pause)
+				}
 			}
 		}
 	}

@@ -118,6 +118,8 @@ func (*platform) Open(string) (*os.File, error) { return nil, errors.ErrUnsuppor
 func (*platform) Unpacked(string) *image.Image  { return nil }
 func (p *platform) Doubt(string) bool           { return p.hasDamagedImage.Swap(false) }
 
+func (*platform) Scrub(context.Context, string, func()) bool { return false }
+
 func (p *platform) Mount(_ string, view *volume.View, _ capture.Options) (sandbox.Mount, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -6,6 +6,7 @@ package image
 import (
 	"context"
 	"os"
+	"strings"
 	"sync"
 )
 
@@ -76,15 +77,16 @@ func (s *slot) retire(dir string) {
 	s.held = nil
 }
 
-// load describes the image in a slot, so that it can be held.
-func (s *Store) load(slot *slot) (*Image, error) {
+// load describes the image in a slot, so that it can be held and checked.
+func (s *Store) load(slot *slot, found *sums) (*Image, error) {
 	img, err := load(slot.dir)
 	if err != nil {
 		return nil, err
 	}
 	img.hold = func() (context.Context, func(), error) { return s.hold(slot.digest) }
+	img.sums, img.rootInSums = found, "/"+rootName
 	for _, sidecar := range img.Sidecars {
-		sidecar.hold = img.hold
+		sidecar.hold, sidecar.sums, sidecar.rootInSums = img.hold, found, strings.TrimPrefix(sidecar.Root, slot.dir)
 	}
 	return img, nil
 }

@@ -13,6 +13,7 @@
 //   - no image, however hostile, writes outside its own root or past [Limits];
 //   - an image is absent or whole, whenever the power fails;
 //   - files damaged while the node was down are noticed before their first use;
+//   - [Image.Checked] gives no byte that differs from the unpacking's;
 //   - no file is removed while a container holds its image.
 //
 // The only goroutine that outlives a call is the brief one that ends a hold.
@@ -58,6 +59,9 @@ type Image struct {
 
 	cache cacheState
 	hold  func() (context.Context, func(), error)
+	// sums is nil unless the image is in a store.
+	sums       *sums
+	rootInSums string
 }
 
 // User is the account that an image runs as, resolved against its own files.

@@ -1,7 +1,6 @@
 package image
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,15 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/watchdog"
 	"github.com/driftwell/driftwell/internal/portable"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -58,8 +54,10 @@ type slot struct {
 	verified    *Image // nil until the files have been read back by this process
 	// packless is set in its place if only the pack is damaged.
 	packless *Image
-	held     *unpacking // nil unless a container runs on the files in dir
-	users    int        // guarded by the store's lock
+	// belied is set from when a reader has met damage until the repair is tried.
+	belied bool
+	held   *unpacking // nil unless a container runs on the files in dir
+	users  int        // guarded by the store's lock
 }
 
 // OpenStore opens or creates the store in dir and drops unfinished work.
@@ -98,7 +96,7 @@ func (s *Store) release(slot *slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	slot.users--
-	if slot.users == 0 && slot.verified == nil && slot.packless == nil {
+	if slot.users == 0 && slot.verified == nil && slot.packless == nil && !slot.belied {
 		delete(s.slots, slot.digest)
 	}
 }
@@ -167,7 +165,8 @@ func (s *Store) put(digest string, r io.Reader, limits Limits, terms *Terms) err
 	}
 	// The slot is not held while r is read, so a stalled sender blocks nobody.
 	err = s.withStaging(func(staged string) error {
-		if err := build(staged, digest, r, limits); err != nil {
+		found, err := build(staged, digest, r, limits)
+		if err != nil {
 			return err
 		}
 		if err := terms.charge(staged); err != nil {
@@ -181,7 +180,7 @@ func (s *Store) put(digest string, r io.Reader, limits Limits, terms *Terms) err
 		if slot.packless != nil { // Containers may be running on the rest.
 			return slot.replacePack(staged)
 		}
-		return s.install(slot, staged)
+		return s.install(slot, staged, found)
 	})
 	if err != nil {
 		return fmt.Errorf("store image %s: %w", digest, err)
@@ -202,24 +201,28 @@ func (s *Store) Get(digest string) (img *Image, err error) {
 
 func (s *Store) get(slot *slot) (_ *Image, err error) {
 	digest := slot.digest
-	if slot.verified != nil {
+	if slot.isBelied() {
+		slot.doubt()
+	} else if slot.verified != nil {
 		return slot.verified, nil
 	}
+	defer func() { slot.belied = false }()
 	if _, err := os.Lstat(slot.dir); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, digest)
 	}
 	if slot.packless != nil {
 		return nil, fmt.Errorf("%w: the pack of %s is damaged; deploy it again", ErrNotFound, digest)
 	}
-	if slot.intact() {
+	if found := slot.intact(); found != nil {
 		if !disk.Exists(filepath.Join(slot.dir, unpackedSumName)) {
-			_ = writeSums(slot.dir, unpackedSumName) // An earlier version made none, and the image is of use without.
+			// An earlier version made none, and the image is of use without.
+			_ = os.WriteFile(filepath.Join(slot.dir, unpackedSumName), found.totals[unpackedSumName], 0o600)
 		}
-		slot.verified, err = s.load(slot)
+		slot.verified, err = s.load(slot, found)
 	} else if err = s.repair(slot); err != nil {
 		// No other node may have the image, so the half that may be sound stays until it is replaced or pruned.
-		if sound, unread := slot.matches(unpackedSumName); sound {
-			slot.packless, _ = s.load(slot)
+		if found, unread := slot.matches(unpackedSumName); found != nil {
+			slot.packless, _ = s.load(slot, found)
 		} else if mayComeBack := unread != nil && !errors.Is(unread, fs.ErrNotExist); !mayComeBack && slot.held == nil {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(slot.dir, rootName)), os.RemoveAll(filepath.Join(slot.dir, sidecarsName)))
 		}
@@ -241,8 +244,8 @@ func (s *Store) Unpacked(digest string) (img *Image) {
 // so, the next [Store.Get] repairs or drops it.
 func (s *Store) Doubt(digest string) (damaged bool) {
 	_ = s.withSlot(digest, func(slot *slot) error { // a malformed digest names no files
-		if damaged = !slot.intact(); damaged {
-			slot.verified, slot.packless = nil, nil
+		if damaged = slot.intact() == nil; damaged {
+			slot.doubt()
 		}
 		return nil
 	})
@@ -312,7 +315,7 @@ func (s *Store) withStaging(work func(path string) error) error {
 }
 
 // build makes a whole, durable image directory at dir.
-func build(dir, digest string, r io.Reader, limits Limits) error {
+func build(dir, digest string, r io.Reader, limits Limits) (*sums, error) {
 	makeRoot := func(container string) (string, error) {
 		root := filepath.Join(containerDir(dir, container), rootName)
 		if disk.Exists(root) {
@@ -321,11 +324,11 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 		return root, errors.Join(os.MkdirAll(root, 0o755), os.Chmod(root, 0o755))
 	}
 	if _, err := makeRoot(appName); err != nil {
-		return err
+		return nil, err
 	}
 	pack, err := os.Create(filepath.Join(dir, packName))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = pack.Close() }() // syncfs below reports write errors
 	tree := &unpacker{left: limits}     // the limits are for all of the images together
@@ -338,27 +341,28 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 			return tree.addLayer(layer, want)
 		})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for container, config := range configs {
 		_, err := makeRoot(container) // an image may have no layers
 		if err := errors.Join(err, os.WriteFile(filepath.Join(containerDir(dir, container), configName), config, 0o600)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if _, err := load(dir); err != nil {
-		return err
+		return nil, err
 	}
-	if err := writeSums(dir, sumName, unpackedSumName); err != nil {
-		return err
+	found, err := writeSums(dir)
+	if err != nil {
+		return nil, err
 	}
 	// One flush of the filesystem, where an fsync of each file would be thousands.
-	return os.NewSyscallError("syncfs", portable.SyncFilesystem(int(pack.Fd())))
+	return found, os.NewSyscallError("syncfs", portable.SyncFilesystem(int(pack.Fd())))
 }
 
-func (s *Store) install(slot *slot, staged string) (err error) {
+func (s *Store) install(slot *slot, staged string, found *sums) (err error) {
 	// What is there may have the only pack, so it stays until the new one has its place.
-	slot.verified, slot.packless = nil, nil
+	slot.verified, slot.packless, slot.belied = nil, nil, false
 	aside := filepath.Dir(staged) + "-aside" // which outlasts the staging directory
 	if err := os.Rename(staged, aside); err != nil {
 		return err
@@ -368,7 +372,7 @@ func (s *Store) install(slot *slot, staged string) (err error) {
 	}
 	defer slot.retire(aside)
 	if err = (disk.OS{}).SyncDir(s.dir); err == nil {
-		slot.verified, err = s.load(slot)
+		slot.verified, err = s.load(slot, found)
 	}
 	return err
 }
@@ -397,17 +401,18 @@ func (s *Store) repair(slot *slot) error {
 	}
 	defer func() { _ = pack.Close() }()
 	return s.withStaging(func(staged string) error {
-		if err := build(staged, slot.digest, pack, s.limits); err != nil {
+		found, err := build(staged, slot.digest, pack, s.limits)
+		if err != nil {
 			return err
 		}
-		return s.install(slot, staged)
+		return s.install(slot, staged, found)
 	})
 }
 
 // discard needs no free space. A crash may leave part of the image, which its
 // checksum then gives away.
 func (s *Store) discard(slot *slot) error {
-	slot.verified, slot.packless = nil, nil
+	slot.verified, slot.packless, slot.belied = nil, nil, false
 	return os.RemoveAll(slot.dir)
 }
 
@@ -417,81 +422,48 @@ func (s *slot) replacePack(from string) error {
 		return err
 	}
 	// Were the old checksum to come back in a crash, the image would be unpacked again.
-	if err := errors.Join(writeSums(s.dir, sumName), disk.OS{}.SyncDir(s.dir)); err != nil {
+	sum, err := os.ReadFile(filepath.Join(from, sumName)) // which damage to the rest cannot have got into
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.WriteFile(filepath.Join(s.dir, sumName), sum, 0o600), disk.OS{}.SyncDir(s.dir)); err != nil {
 		return err
 	}
 	s.verified, s.packless = s.packless, nil
 	return nil
 }
 
-func writeSums(dir string, names ...string) error {
-	sums, err := checksums(nil, dir, false, slices.Contains(names, sumName))
-	for _, name := range names {
+// writeSums makes the checksums from what the directory has now.
+func writeSums(dir string) (*sums, error) {
+	found, err := pass{withPack: true}.read(dir)
+	for name, total := range found.totals {
 		if err == nil {
-			err = os.WriteFile(filepath.Join(dir, name), sums[name], 0o600)
+			err = os.WriteFile(filepath.Join(dir, name), total, 0o600)
 		}
 	}
-	return err
+	return found, err
 }
 
-func (s *slot) intact() bool {
-	sound, _ := s.matches(sumName)
-	return sound
-}
-
-func (s *slot) matches(name string) (bool, error) {
-	end := s.calls.Begin()
-	want, err := os.ReadFile(filepath.Join(s.dir, name))
-	end()
-	if err != nil {
-		return false, err
+// intact returns the sums of the slot's files, or nil if they are damaged.
+func (s *slot) intact() *sums {
+	if s.isBelied() {
+		return nil // The page cache may hide what the disk has.
 	}
-	var direct bool
+	found, _ := s.matches(sumName)
+	return found
+}
+
+func (s *slot) isBelied() bool { return s.belied || s.verified != nil && s.verified.sums.belied.Load() }
+
+func (s *slot) matches(name string) (*sums, error) {
+	reading := pass{calls: s.calls}
 	if s.verified != nil { // a sidecar's image is uncached only after its app's
 		var done func()
-		direct, done = s.verified.Reading()
+		reading.direct, done = s.verified.Reading()
 		defer done()
 	}
-	got, err := checksums(s.calls, s.dir, direct, name == sumName)
-	return err == nil && bytes.Equal(got[name], want), err
+	return reading.matches(s.dir, name)
 }
 
-// checksums cover the names, owners, modes and content of an image directory, and are given by the names of their files.
-// direct bypasses the page cache. Without withPack, only the one that leaves the pack out is of use.
-func checksums(calls *watchdog.Calls, dir string, direct, withPack bool) (map[string][]byte, error) {
-	whole, unpacked := xxh3.New(), xxh3.New()
-	var uncached disk.DirectReader
-	err := filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
-		isPack := path == filepath.Join(dir, packName)
-		if err != nil || path == dir || path == filepath.Join(dir, sumName) || path == filepath.Join(dir, unpackedSumName) || isPack && !withPack {
-			return err
-		}
-		hash := io.MultiWriter(whole, unpacked)
-		if isPack {
-			hash = whole
-		}
-		stat := info.Sys().(*syscall.Stat_t)
-		_, _ = fmt.Fprintf(hash, "%q %o %d %d\n", path[len(dir):], stat.Mode, stat.Uid, stat.Gid)
-		switch info.Mode().Type() {
-		case fs.ModeSymlink:
-			target, err := os.Readlink(path)
-			_, _ = io.WriteString(hash, target)
-			return err
-		case 0:
-			end := calls.Begin()
-			file, err := os.Open(path)
-			end()
-			if err != nil {
-				return err
-			}
-			var content io.Reader = file
-			if direct {
-				content = io.NewSectionReader(uncached.Of(file), 0, info.Size())
-			}
-			_, err = io.Copy(hash, calls.Reader(content))
-			return errors.Join(err, file.Close())
-		}
-		return nil
-	})
-	return map[string][]byte{sumName: fmt.Appendf(nil, "%016x\n", whole.Sum64()), unpackedSumName: fmt.Appendf(nil, "%016x\n", unpacked.Sum64())}, err
-}
+// doubt has the next [Store.get] look at the files again.
+func (s *slot) doubt() { s.verified, s.packless, s.belied = nil, nil, s.isBelied() }

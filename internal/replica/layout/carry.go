@@ -54,7 +54,7 @@ func (c Change) arrive(ctx context.Context, t tree, dir spec.Directory) error {
 	case !isChanged:
 		err = t.copyFromImage(ctx, dir, to.Inode)
 	case seen.showsImage: // The app's files go with those that it only read, which a new image may have made anew.
-		err = t.copyDir(ctx, old.image, old.image.Root+seen.path, t.importing(dir, to.Inode))
+		err = t.copyDir(ctx, old.image, seen.path, t.importing(dir, to.Inode))
 	}
 	if err == nil {
 		err = t.claim(dir, to.Inode, true)

@@ -18,6 +18,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path"
 	"slices"
@@ -201,27 +202,32 @@ func (t tree) copyFromImage(ctx context.Context, dir spec.Directory, into volume
 		}
 	}
 	found, _, err := root{image: img}.resolve(at)
-	switch source := img.Root + found.path; {
+	switch {
 	case err != nil || found.kind == 0:
 		return err
 	case isSeed && found.kind == syscall.S_IFREG:
-		packed, err := os.Open(source)
+		packed, err := os.Open(img.Root + found.path)
 		if err != nil {
 			return err
 		}
-		return errors.Join(tarball.Import(ctx, t.view, bufio.NewReader(packed), options), packed.Close())
+		content := io.NewSectionReader(img.Checked(found.path, packed), 0, math.MaxInt64)
+		return errors.Join(tarball.Import(ctx, t.view, bufio.NewReader(content), options), packed.Close())
 	case !found.isDir():
 		return syscall.ENOTDIR
 	default:
-		return t.copyDir(ctx, img, source, options)
+		return t.copyDir(ctx, img, found.path, options)
 	}
 }
 
-// copyDir copies a directory of the node that lies in an image.
-func (t tree) copyDir(ctx context.Context, img *image.Image, source string, options tarball.Options) error {
+// copyDir copies a directory of an image, and fails if any of that is damaged.
+func (t tree) copyDir(ctx context.Context, img *image.Image, dir string, options tarball.Options) error {
+	if err := img.CheckForms(dir); err != nil {
+		return err
+	}
 	direct, done := img.Reading()
 	defer done()
-	stream, stop := tarball.Packed(ctx, source, direct, options.Skip...)
+	check := func(name string, content io.ReaderAt) io.ReaderAt { return img.Checked(path.Join(dir, name), content) }
+	stream, stop := tarball.PackedChecking(ctx, img.Root+dir, direct, check, options.Skip...)
 	defer stop()
 	return tarball.Import(ctx, t.view, stream, options)
 }

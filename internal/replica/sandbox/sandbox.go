@@ -2,7 +2,7 @@
 // secrets, a mount for their state, and a place for their output.
 //
 // A [Platform] is the only way by which a leader reaches the kernel, so tests can
-// run whole hosts without one. The package starts no goroutines.
+// run whole hosts without one. Its only goroutine restores an image, for [Sandbox.CheckCopy].
 package sandbox
 
 import (
@@ -107,6 +107,7 @@ type Images interface {
 	Open(digest string) (*os.File, error)
 	Unpacked(digest string) *image.Image
 	Doubt(digest string) (damaged bool)
+	Scrub(ctx context.Context, digest string, pause func()) (damaged bool)
 	TakesSpace(digest string) bool
 }
 
@@ -141,6 +142,7 @@ type Sandbox struct {
 	Output app.Output
 
 	parsers      app.Parsers
+	lowers       lowers
 	fetchedBytes atomic.Int64
 	// missed has the digests of the images that were not whole here, and that no node sent, when they were last needed.
 	missed sync.Map
@@ -194,6 +196,14 @@ func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) 
 
 // Image returns an image. If this node lacks it, it asks the likely nodes first.
 func (s *Sandbox) Image(ctx context.Context, digest string, likely ...id.Node) (*image.Image, error) {
+	img, err := s.findImage(ctx, digest, likely)
+	if err == nil {
+		s.noteLowers(digest, img)
+	}
+	return img, err
+}
+
+func (s *Sandbox) findImage(ctx context.Context, digest string, likely []id.Node) (*image.Image, error) {
 	img, err := s.Images.Get(digest)
 	if !errors.Is(err, image.ErrNotFound) {
 		s.missed.Delete(digest)
@@ -263,6 +273,14 @@ func (s *Sandbox) CheckImage(ctx context.Context, digest string) (wasDamaged boo
 		s.Logger.Warn("restoring the image", "error", err)
 	}
 	return true
+}
+
+// ScrubImage is [Sandbox.CheckImage] by way of [image.Store.Scrub], so that it holds up no start.
+func (s *Sandbox) ScrubImage(ctx context.Context, digest string, pause func()) (wasDamaged bool) {
+	if wasDamaged = s.Images.Scrub(ctx, digest, pause); wasDamaged {
+		s.CheckImage(ctx, digest)
+	}
+	return wasDamaged
 }
 
 // MachineOptions returns those that the platform adds to every mount's.

@@ -148,6 +148,11 @@ func (s *Store) keepScrubbing() error {
 	return nil
 }
 
+// ScrubImage reads the current release's image from the disk without a pause, and restores it if it is damaged.
+func (s *Store) ScrubImage(ctx context.Context) (wasDamaged bool) {
+	return s.cfg.Sandbox.ScrubImage(ctx, s.Releases().Current.ImageDigest, nil)
+}
+
 // Scrub reads the whole volume once, to find damage in the blocks that nothing else reads (I5).
 func (s *Store) Scrub(ctx context.Context) {
 	step := s.Volume.Scrub

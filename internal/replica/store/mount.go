@@ -64,6 +64,7 @@ func (s *Store) mountOptions(declared spec.Spec) capture.Options {
 		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger, IsUncut: s.dozes.Load,
 		// Without readers nothing else depends on that list, so nothing would show that it names a file with data.
 		FlushesDisposable: !declared.RunsReaders(),
+		CheckCopy:         s.cfg.Sandbox.CheckCopy,
 	})
 }
 

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -129,7 +130,7 @@ func (p puppet) do(c call, o *outcome) (err error) {
 	case "setxattr", "getxattr", "listxattr", "removexattr", "born", "makeInOrder":
 		return p.metadata(c, o)
 	case "overlay": // enters an overlay of the image in Path
-		return enterOverlay(c.Path)
+		return enterOverlay(c.Path, cmp.Or(c.To, "layers"))
 	case "reclaimNames":
 		return reclaimNames()
 	case "linkSlot":

@@ -209,6 +209,9 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) f
 
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	fromDir, toDir := volume.Inode(in.NodeId), volume.Inode(in.Newdir)
+	if status := fs.admitCopy(in, from, to); status != fuse.OK {
+		return status
+	}
 	for _, dir := range fs.listedAndMoving(in, from, to) {
 		if !fs.server.IsApart(in.Unique) {
 			return fusedev.Again

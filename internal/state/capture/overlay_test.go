@@ -19,8 +19,8 @@ import (
 var withLayers = Options{LayersDir: "layers"}
 
 // enterOverlay moves the puppet into an overlay that is attached nowhere, and so ends with it.
-func enterOverlay(image string) error {
-	if err := errors.Join(os.MkdirAll("layers/upper", 0o755), os.MkdirAll("layers/work", 0o755)); err != nil {
+func enterOverlay(image, layer string) error {
+	if err := errors.Join(os.MkdirAll(layer+"/upper", 0o755), os.MkdirAll(layer+"/work", 0o755)); err != nil {
 		return err
 	}
 	config, err := unix.Fsopen("overlay", unix.FSOPEN_CLOEXEC)
@@ -28,7 +28,7 @@ func enterOverlay(image string) error {
 		return err
 	}
 	settings := map[string]string{
-		"lowerdir": image, "upperdir": "layers/upper", "workdir": "layers/work", "index": "off", "xino": "off",
+		"lowerdir": image, "upperdir": layer + "/upper", "workdir": layer + "/work", "index": "off", "xino": "off",
 	}
 	for key, value := range settings {
 		err = errors.Join(err, unix.FsconfigSetString(config, key, value))

@@ -99,7 +99,7 @@ func withoutSignals(block func() error) error {
 func runSteady() error {
 	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	if len(os.Args) > 3 {
-		if err := enterOverlay(os.Args[3]); err != nil {
+		if err := enterOverlay(os.Args[3], "layers"); err != nil {
 			return err
 		}
 	}

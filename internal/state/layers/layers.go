@@ -48,6 +48,9 @@ func (f File) String() string {
 	return f.Container + ":" + f.Path
 }
 
+// ImageID returns the beginning of the digest of the image beneath the file's layer.
+func (f File) ImageID() string { return path.Base(f.Layer) }
+
 // InVolume is the opposite of [Locate].
 func (f File) InVolume() string { return path.Join(f.Layer, Upper, f.Path) }
 

@@ -33,6 +33,7 @@ type packing struct {
 	skip []string
 	// direct keeps the files out of the page cache, and isExport has any layers packed too.
 	direct, isExport bool
+	check            Check
 }
 
 func packDir(ctx context.Context, dir string, w io.Writer, how packing) error {
@@ -61,6 +62,9 @@ func packDir(ctx context.Context, dir string, w io.Writer, how packing) error {
 		if how.direct {
 			content.ReaderAt = uncached.Of(file)
 		}
+		if how.check != nil {
+			content.ReaderAt = how.check(e.String(), content.ReaderAt)
+		}
 		return errors.Join(p.add(ctx, e, content), file.Close())
 	})
 	if err == nil && how.isExport {
@@ -79,6 +83,15 @@ func packDir(ctx context.Context, dir string, w io.Writer, how packing) error {
 // direct keeps the files out of the page cache.
 func Packed(ctx context.Context, dir string, direct bool, skip ...string) (stream io.Reader, stop func()) {
 	return piped(func(w io.Writer) error { return packDir(ctx, dir, w, packing{skip: skip, direct: direct}) })
+}
+
+// Check returns the reader through which a file is to be read, given its path in the directory.
+type Check func(name string, content io.ReaderAt) io.ReaderAt
+
+// PackedChecking is [Packed] for files whose content can be checked.
+func PackedChecking(ctx context.Context, dir string, direct bool, check Check, skip ...string) (io.Reader, func()) {
+	how := packing{skip: skip, direct: direct, check: check}
+	return piped(func(w io.Writer) error { return packDir(ctx, dir, w, how) })
 }
 
 func piped(write func(io.Writer) error) (stream io.Reader, stop func()) {
