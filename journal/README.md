@@ -159,6 +159,8 @@ The reviewers and testers that these pages mention were language models that had
 | [Replicating the whole container](layers.md) | How do files outside `state` survive, and what do readers, standbys and new images do about them? |
 | [What a deploy keeps](what-a-deploy-keeps.md) | Which files of a layer move, stay behind or come back, and when is a deploy refused? |
 | [The ways back](ways-back.md) | What must a backup, a fork or a restore know of a state, besides its files? |
+| [Sums of an image](sums-of-an-image.md) | How is a copy from an image checked, with no new format? |
+| [Checksums in the catalog](checksums-in-the-catalog.md) | How is a damaged member of etcd kept from misleading a node? |
 | [A wrong `state`](wrong-state.md) | How is a mistake in a spec noticed before it costs the data? |
 | [Trying an app](trial.md) | What can `driftwell check` find out? |
 | [Many instances](many-instances.md) | What breaks when a node has thousands of members, and how does a small one follow its user? |

@@ -22,6 +22,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   An overlay keeps one upper name for each file, FUSE looks that name up again, and the overlay turns any difference into `ESTALE`. The mount cannot tell that from a new lookup, so to answer with the old file would bring deleted names back.
   To refuse `link` would break the apps that link and never meet the bug. To try: have the mount serve the union of image and layer itself.
 - **A copied-up file becomes another one when its name is reclaimed,** so a watch on it hears no more: `TestAChangedFileOfTheImageStaysTheSameFileWhenMemoryIsShort`. The mount stores its origin [empty](overlay-upper.md). The same cure would end this.
+- **An app can read a damaged file of its image:** `TestAnAppNeverReadsADamagedFileOfItsImage`. A mount that served the union could read through [`Image.Checked`](sums-of-an-image.md).
 - **Under `hold: sync`, a signal can fail a sync:** `TestNoSignalFailsAHeldSync`. [Each known cure gives up what that hold is for, or failed](hold-sync.md#signals).
 - **Ceaseless stores through `mmap` still need the freezer,** which interrupts calls: `TestCeaselessStoresInterruptNoCall`. [Two other ways failed](stilling.md#what-still-needs-the-freezer).
 
@@ -154,6 +155,11 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 - An app may take a field that [no list of ours](bugs/a-client-could-choose-its-address.md) has for its client's address.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again. Of the last sixteenth that is 1/64 in saved responses, and still four fifths in keys.
+
+### Images and restores
+
+- **A site that is given up keeps its images:** `TestASiteThatIsGivenUpErasesTheServicesImages`. Every node keeps what any record names. To try: drop them once the members have the images that a rollback needs.
+- **A forged release history takes over 2,000 times its size to read:** `TestAForgedHistoryTakesLittleMoreMemoryThanItsSize`. To try: count its objects before decoding, with a bound that no real history can reach.
 
 ## Overload
 

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestADeployReturnsOnlyOnceMembersHaveLeftTheSitesThatItGivesUp(t *testing.T) {
@@ -61,4 +62,27 @@ func TestAFirstDeploySucceedsOnlyOnceHalfOfTheNodesHaveSavedIt(t *testing.T) {
 	check(t, f.deployNamed("saved", "f: 0\nsites: [a]"))
 	lose("b")
 	wantError(t, f.deployNamed("unsaved", "f: 0\nsites: [a]"), admin.Unavailable, "most nodes have not heard")
+}
+
+func TestASiteThatIsGivenUpErasesTheServicesImages(t *testing.T) {
+	if testkit.KnownBug(t, "still has the image") {
+		return
+	}
+	f := start(t)
+	f.mustDeploy("d")
+	f.Host.Edit(func(s *admintest.State) { s.Members = []id.Node{"a", "b", "c"} })
+	f.publish("shop", nil, nil)
+	left := f.Nodes["d"]
+	record, _ := left.Catalog.Service("shop")
+	record.Spec.Sites, record.Revision = []id.Site{"a", "b", "c"}, record.Revision+1
+	check(t, left.Catalog.Learn(record))
+
+	const unused = "sha256:unused"
+	check(t, left.Images.PutWithin(unused, strings.NewReader(packed), nil))
+	record.Revision++
+	check(t, left.Catalog.Learn(record)) // A change brings the sweep forward.
+	await(t, "the node has swept its images", func() bool { return !left.Images.Has(unused) })
+	if left.Images.Has(digest) {
+		t.Error("the node still has the image")
+	}
 }

@@ -922,6 +922,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A TLS port answered with an HTTP error while the catalog was sealed](a-tls-port-answered-with-an-http-error.md)
 - [A new state directory differed from what the app had seen](a-new-state-directory-differed.md)
 - [Names decided which files a deploy gave up](names-gave-files-up.md)
+- [An image's damage was spread](an-images-damage-was-spread.md)
+- [One bit in the catalog stopped a service](one-bit-in-the-catalog-stopped-a-service.md)
+- [An ended deploy held its name](an-ended-deploy-held-its-name.md)
 - [A rollback revived a cache](a-rollback-revived-a-cache.md)
 - [A changed secret did not reach the app](a-changed-secret-did-not-reach-the-app.md)
 - [One container's finds excused another](one-containers-finds-excused-another.md)

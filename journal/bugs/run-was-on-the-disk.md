@@ -7,7 +7,7 @@
 **Cause.** `/run` and the `scratch` directories came from one overlay, which wrote to the scratch disk whenever there was one.
 
 **Fix.** `/run`, and any `scratch` that the image's links lead into it, come from an overlay of their own, in memory.
-One case is left: an image whose `/run` is itself a link into another `scratch` directory has it on the disk.
+It is mounted after the other `scratch` directories, since one of those used to cover it if `/run` was a link that led there.
 
 **Cost.** What such a container writes to `/run` now counts as its memory, as it does without `scratch`.
 
