@@ -4,10 +4,12 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestADeployWaitsForOneThatIsBeingUndone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		s, next := new(Server), make(chan error, 1)
 		hold := func() { _, _, err := s.holdName(t.Context(), "shop"); next <- err }
 		first, release, _ := s.holdName(t.Context(), "shop")

@@ -426,7 +426,8 @@ func (s *slot) replacePack(from string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.WriteFile(filepath.Join(s.dir, sumName), sum, 0o600), disk.OS{}.SyncDir(s.dir)); err != nil {
+	err = os.WriteFile(filepath.Join(s.dir, sumName), sum, 0o600)
+	if err := errors.Join(err, disk.OS{}.SyncDir(s.dir)); err != nil {
 		return err
 	}
 	s.verified, s.packless = s.packless, nil

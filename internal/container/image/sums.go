@@ -91,7 +91,8 @@ func (p pass) read(dir string) (*sums, error) {
 	})
 	slices.SortFunc(found.files, func(a, b summedFile) int { return cmp.Compare(a.name, b.name) })
 	found.totals = map[string][]byte{
-		sumName: fmt.Appendf(nil, "%016x\n", whole.Sum64()), unpackedSumName: fmt.Appendf(nil, "%016x\n", unpacked.Sum64()),
+		sumName:         fmt.Appendf(nil, "%016x\n", whole.Sum64()),
+		unpackedSumName: fmt.Appendf(nil, "%016x\n", unpacked.Sum64()),
 	}
 	return found, err
 }
@@ -295,7 +296,8 @@ func (s *Store) Scrub(ctx context.Context, digest string, pause func()) (damaged
 	}
 	steps := 0
 	found, err := pass{calls: s.Calls, direct: true, pace: func() error {
-		if steps++; steps%scrubStepBlocks == 0 && pause != nil {
+		steps++
+		if steps%scrubStepBlocks == 0 && pause != nil {
 			pause()
 		}
 		return ctx.Err()

@@ -52,7 +52,8 @@ func TestACopyMustHaveAllOfItsFile(t *testing.T) {
 	checkCopy := func(name, content string) error {
 		return img.CheckCopy(name, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))))
 	}
-	check(t, errors.Join(checkCopy("/srv/large", threeBlocks), checkCopy("/srv/link", "large"), checkCopy("/other", "x")))
+	check(t, errors.Join(checkCopy("/srv/large", threeBlocks), checkCopy("/srv/link", "large")))
+	check(t, checkCopy("/not/in/the/image", "x"))
 	for _, wrong := range []string{threeBlocks[:blockBytes], threeBlocks + "0", "1" + threeBlocks[1:]} {
 		if err := checkCopy("/srv/large", wrong); !errors.Is(err, ErrDamaged) {
 			t.Errorf("a wrong copy of %d bytes got %v", len(wrong), err)
@@ -66,7 +67,9 @@ func TestTheScrubFindsAnyDamageAndTheFormsShowTheirs(t *testing.T) {
 		"size":    func(srv string) error { return os.Truncate(srv+"/large", 0) },
 		"mode":    func(srv string) error { return os.Chmod(srv+"/large", 0o4777) },
 		"loss":    func(srv string) error { return os.Remove(srv + "/empty") },
-		"target":  func(srv string) error { return errors.Join(os.Remove(srv+"/link"), os.Symlink("larga", srv+"/link")) },
+		"target": func(srv string) error {
+			return errors.Join(os.Remove(srv+"/link"), os.Symlink("larga", srv+"/link"))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, digest, img := reopened(t)

@@ -48,7 +48,10 @@ func TestANodeBelievesNoDamagedRecordAndTheMemberStops(t *testing.T) {
 	cluster.Stop(0)
 	testkit.Run(t, func(ctx context.Context) { ended <- controltest.RunMember(ctx, damaged) })
 	raw := rawClient(t, cluster)
-	await(t, "it takes a write", func() bool { _, err := raw.Put(t.Context(), "last", "written-last"); return err == nil })
+	await(t, "it takes a write", func() bool {
+		_, err := raw.Put(t.Context(), "last", "written-last")
+		return err == nil
+	})
 	rot(t, damaged, "written-last", "written-last") // so that the file has all earlier writes too
 	rot(t, damaged, `"founder":"a"`, `"founder":"c"`)
 
