@@ -72,3 +72,16 @@ These ran against a real primary in virtual time, with `go test ./internal/repli
 | Three older tests, in which an app changes a file for a port's message or a gRPC call | Failed, since their readers never came back. 45 others passed. |
 
 So it cures half of the fault, and takes readers from any app with a timer that writes. Snapshots are also what such an app gets in place of live readers.
+
+### A second attempt
+
+This one hid cuts only until the app's next start or sleep, and counted a client's message as a request. It ran on a cluster of processes, once for each figure, with `readers: snapshot`.
+
+| Case | Without the rule | With it |
+|---|---|---|
+| A job begins 0.5 s after a response, and moves 10 between two files under a lock in memory. | 150 of 221 reads showed half of it. | None of 168 did. |
+| An app on SQLite adds an audit row 0.5 s after each write, in a transaction. No reader is ever wrong about it. | 99 of 100 reads were near, 15 s after its last write. | None was. |
+| The primary's unit tests | They pass. | Two about WebSockets failed, and readers did not come back after a failover. Neither cause was looked for. |
+
+So it cures the job that begins after its write's cut, and takes every near read from a busy app that does as the manual advises. It was not kept in that form.
+**What is left to try** is to spare a change that was made under a file lock, as the rule for live readers does. That would spare the second app, but needs the mount to trace locks for snapshots too.
