@@ -91,7 +91,7 @@ func (j *Judge) BeginCut(now time.Duration, last *Run, serving, noWrites bool) *
 
 func (j *Judge) isShowable(c *Cut) bool {
 	isForSnapshots := !j.cfg.Live || c.run != nil && c.run.asleep
-	mayHoldHalf := c.hasMessage && j.heedsMessages(c.run) || c.run != nil && c.run.worksUnasked && !c.run.asleep
+	mayHoldHalf := c.hasMessage && j.heedsMessages(c.run)
 	return c.noWork && !mayHoldHalf && (c.sound || isForSnapshots)
 }
 
@@ -103,14 +103,6 @@ func (j *Judge) Sealed(now time.Duration, c *Cut, seen Sighting) (next Actions) 
 	c.sound = c.sound && j.cfg.Live && seen.Serving && !seen.Ending
 	changed, locked := seen.Changes != j.changesAtCut, j.locked || seen.LockHeld || seen.LockTaken
 	unasked := c.sound && (j.unasked || j.idle == c.run && changed)
-
-	if seen.Serving {
-		j.noteRest(seen.Changes)
-	}
-	j.resting = nil
-	if c.noWork && seen.Serving && !c.hasMessage && j.cfg.HasReaders && !j.cfg.Live {
-		j.resting, j.messagesAtCut = c.run, c.messagesBegun
-	}
 
 	jobLetGo := seen.Reported && j.jobLetGo(c, unasked) && j.cfg.HasHealth
 	if seen.Serving && (seen.OwnerDied || jobLetGo) { // It may have died behind a supervisor, with no write to show that.
@@ -191,7 +183,7 @@ func (j *Judge) EndCut(now time.Duration, c *Cut) Actions {
 		j.reported = c.Verdict
 	}
 	j.hidesWrite = j.hidesWrite && j.IsHiding()
-	hidesOwnWork := j.midWork || c.run != nil && c.run.worksUnasked || j.HidesForMessages(c.run)
+	hidesOwnWork := j.midWork || j.HidesForMessages(c.run)
 	wait := remindInterval
 	if !hidesOwnWork && !j.hidesWrite { // Readers lack only a write of which the primary would show half.
 		wait = j.cfg.LongestWrite

@@ -76,8 +76,6 @@ type Run struct {
 	// What a message makes it do cannot be told from the work of a write that overlaps it.
 	hadSocket bool
 	asleep    bool
-	// worksUnasked is set once it has changed a file with no write, command or message running.
-	worksUnasked bool
 	// messages counts its open connections that have brought one, and messagesBegun all that ever have.
 	messages, messagesBegun int
 	// toldOfLock is set once the tenant has been told that it keeps a write lock, and toldOfWork likewise for
@@ -136,10 +134,6 @@ type Judge struct {
 	// background is set for good once the release has been seen to work unasked without a lock.
 	background bool
 
-	// resting is idle for snapshot readers, and messagesAtCut its count of those.
-	resting       *Run
-	messagesAtCut int
-
 	asked asked
 	// remindAt is when readers are next to be told that cuts are hidden from them, or zero.
 	remindAt time.Duration
@@ -158,16 +152,8 @@ func New(cfg Config) *Judge {
 // BeginWrite must come before a write reaches the app. It takes the mount's count of changes.
 func (j *Judge) BeginWrite(changes uint64) {
 	j.unasked = j.unasked || j.idle != nil && changes != j.changesAtCut
-	j.noteRest(changes)
 	j.idle = nil
 	j.begun++
-}
-
-func (j *Judge) noteRest(changes uint64) {
-	if r := j.resting; r != nil && changes != j.changesAtCut && r.messagesBegun == j.messagesAtCut {
-		r.worksUnasked = true
-	}
-	j.resting = nil
 }
 
 // BeginCommand is BeginWrite for a command. No cut is quiet until [Judge.EndCommand].
@@ -220,7 +206,7 @@ func (j *Judge) heedsMessages(last *Run) bool { return !j.cfg.Live || j.HoldReas
 // WantsCutAfterStart reports whether a run that has just become healthy needs a cut, though it may have changed
 // nothing. Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 func (j *Judge) WantsCutAfterStart(started *Run) bool {
-	return !j.cfg.Last.Quiet || j.cfg.HasReaders || started.unanswered != j.reported.Unanswered
+	return !j.cfg.Last.Quiet || j.cfg.Live || started.unanswered != j.reported.Unanswered
 }
 
 // HoldReason returns why snapshots must stand in for live readers, if they must.
