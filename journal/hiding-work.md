@@ -75,7 +75,7 @@ So it cures half of the fault, and takes readers from any app with a timer that 
 
 ### A second attempt
 
-This one hid cuts only until the app's next start or sleep, and counted a client's message as a request. It ran on a cluster of processes, once for each figure, with `readers: snapshot`.
+The commit "visibility: hide a run's cuts from snapshots once it has worked unasked" has it, and the next takes it back. It hid cuts only until the app's next start or sleep, and counted a client's message as a request. It ran on a cluster of processes, once for each figure, with `readers: snapshot`.
 
 | Case | Without the rule | With it |
 |---|---|---|
