@@ -34,8 +34,9 @@ func hasOnlyQueries(text string) bool {
 	return err == nil && len(document.Operations) > 0 && !slices.ContainsFunc(document.Operations, isOther)
 }
 
-// mayHideMutation reports whether a server with another lexer could find a mutation. Servers differ on where a string or
-// a comment ends, so a document that has either must not have that keyword anywhere, nor an escape that could spell it.
+// mayHideMutation reports whether a server with another lexer could find a mutation. Servers differ on where a string
+// or a comment ends, so a document that has either must not have that keyword anywhere, nor an escape that could
+// spell it.
 func mayHideMutation(text string) bool {
 	hasKeyword := strings.Contains(strings.ToLower(text), "mutation") || strings.Contains(text, `\u`)
 	return hasKeyword && strings.ContainsAny(text, `"#`)

@@ -22,10 +22,11 @@ func TestWhatAHistorySaysOfALayerThatReturns(t *testing.T) {
 		wasVetted bool
 	}{
 		"a plain rollback":          {[]step{{"a", "", false}, {"b", "", false}, {"a", "", false}}, 1, true},
-		"force in between":          {[]step{{"a", "", false}, {"b", "", false}, {"c", "", true}, {"a", "", false}}, 1, false},
 		"force that brought it":     {[]step{{"b", "", false}, {"a", "", true}, {"b", "", false}, {"a", "", false}}, 2, true},
 		"a sidecar that force took": {[]step{{"a", worker, false}, {"a", "", true}, {"a", worker, false}}, 1, false},
 		"an unknown image":          {[]step{{"a", "", false}, {"b", "", false}}, time.Time{}.Unix(), false},
+
+		"force in between": {[]step{{"a", "", false}, {"b", "", false}, {"c", "", true}, {"a", "", false}}, 1, false},
 	} {
 		var h release.History
 		var pending release.Release
