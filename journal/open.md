@@ -13,7 +13,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### Starts
 
 - **A start that has been cut and hangs [is never killed](uncut-starts.md#a-start-that-runs-out-of-time),** where 0.4.0 tried again: `TestAStartThatHasCalledOutAndHangsIsTriedAgain`. To try: kill it if it has removed or rewritten nothing that the last run wrote as it stopped.
-- **A start that has made a call can lose the save that it consumed:** `TestAShutdownCutsNoStartShort`. [The call must rest on committed state](uncut-starts.md#what-is-left), as an attempt showed.
+- **A start that has made a call can lose the save that it consumed, if its node crashes:** `TestASaveOutlivesAFailoverInAStartThatHasCalledOut`. [The call must rest on committed state](uncut-starts.md#what-is-left), as an attempt showed.
 - **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
 
 ### An app's files
@@ -306,7 +306,6 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - Seen once: `restore-finished` vanished from `events` after a power cut.
 - Seen in the simulation: a stopping voter gives up its wait for a holder whose hello comes before its node counts as up. After a reboot it would then lack its proof.
 - Seen twice: restoring the catalog just after `recover` delayed redundancy by a minute.
-- By reading: a `backup` that repairs an image may kill other apps without their grace.
 - Seen: a gRPC client that pauses for 36 s gets `INTERNAL`.
 - Not tried: CORS preflights with a key in a header, a TLS port's `host` as the browsers' home, a witness's disk beside a backup that is only slow, and partial copies during a deploy.
 

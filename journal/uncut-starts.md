@@ -72,6 +72,19 @@ Quaystall's failover is no slower. With sites 20 ms apart on a busy machine, eig
 
 A failover in mid-start repeats the whole recovery. A deploy that meets a start is recorded only after it, and so its rehearsal no longer overlaps that start.
 
+## Saves in doubt
+
+A save can still miss the committed state in two ways. Its leader may be deposed before it commits, and a start that a call has cut may be ended. In both cases the node has the files, in its head or in a version that it pins during the start.
+It writes those that the committed state lacks to a tar file in the member's directory (`replica/leader/saves.go`), and records an event.
+
+| Not chosen | Why |
+|---|---|
+| To put the files back unasked | The next primary may have served already. And an app that saves a queue of charges would make one again. |
+| A whole copy in quarantine | It takes as much disk as the state, and would block drains until a purge, also for a database that had only made a checkpoint. |
+| To refuse a stop unless the save would fit | Nothing says how large it will be. Only a disk at its floor is sure to take none. |
+
+A move no longer ends such a start, and a shutdown waits for all the time that the unit's limit leaves. The next section describes the state before that. Of its cases, the crash remains, and a start that outlasts a shutdown's wait.
+
 ## What is left
 
 A start that has been cut for a call or for room loses its save to a crash, to a shutdown that has waited a minute, or to a planned stop once it is overdue. One server loses it too, whenever its app is ended between the deletion and its next save.

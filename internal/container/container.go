@@ -94,6 +94,7 @@ type Container struct {
 	closeOnce    sync.Once
 	closeErr     error
 	releaseImage func()
+	outliveImage func() <-chan struct{}
 	sampledCPU   time.Duration // see [meter], whose lock guards it
 }
 

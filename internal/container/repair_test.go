@@ -33,6 +33,22 @@ func storeProbe(t *testing.T) (store *image.Store, digest string) {
 	return store, digest
 }
 
+func TestAnAppThatOutlivesItsImageIsOnlyToldOfTheRepair(t *testing.T) {
+	store, digest := storeProbe(t)
+	config := Config{Name: "shop@1", Image: testkit.Must(store.Get(digest)), Command: []string{"/probe", "echo", ":80"}}
+	s := newStreet(t, func(*Runtime) {})
+	spared, other := s.settle(config), s.settle(config)
+	repaired := spared.OutliveImage()
+
+	check(t, os.WriteFile(filepath.Join(config.Image.Root, "damage"), nil, 0o644))
+	if !store.Doubt(digest) || !store.Has(digest) {
+		t.Fatal("the image was not repaired")
+	}
+	<-repaired
+	s.oneEnds(errImageReplaced.Error(), other)
+	s.wentOn(spared)
+}
+
 func TestAnAppIsStoppedWhenItsImageHasBeenRepaired(t *testing.T) {
 	store, digest := storeProbe(t)
 	config := Config{Name: "shop@1", Image: testkit.Must(store.Get(digest)), Command: []string{"/probe", "echo", ":80"}}

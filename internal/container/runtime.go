@@ -228,8 +228,13 @@ func (rt *Runtime) Create(config Config) (*Container, error) {
 		_ = c.killProcesses() // Close tries again and reports
 	})
 	c.releaseImage = func() { unwatch(); releaseImage() }
+	c.outliveImage = func() <-chan struct{} { unwatch(); return imageIsCurrent.Done() }
 	return c, nil
 }
+
+// OutliveImage keeps the container from being killed when its image is repaired. The channel is closed then,
+// and the caller must stop the container, which still runs on the damaged files.
+func (c *Container) OutliveImage() (repaired <-chan struct{}) { return c.outliveImage() }
 
 // beginTracing must precede the first container. It is slow only once, and a node does that beside the rest of its
 // start. Package doctor says what is lost without each.

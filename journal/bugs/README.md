@@ -897,6 +897,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Failed copies kept their permits](failed-copies-kept-their-permits.md)
 - [Sleepers' repairs defeated the permits](sleepers-repairs-defeated-the-permits.md)
 - [Kept versions filled a disk](kept-versions-filled-a-disk.md)
+- [A full log dropped what an app had saved as it stopped](a-full-log-dropped-a-save.md)
+- [A deposed leader dropped a whole save in silence](a-deposed-leader-dropped-a-whole-save.md)
+- [The repair of an image killed apps without their grace](an-images-repair-killed-apps-without-their-grace.md)
+- [A move or a shutdown ended a start that held the only save](a-move-or-a-shutdown-ended-a-cut-start.md)
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
 - [Instances inherited a command's consent](instances-inherited-consent.md)

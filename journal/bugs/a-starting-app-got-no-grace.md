@@ -31,10 +31,10 @@ A start that has written 384 KiB is cut as before, since a migration would other
 | the app's own crash | lost | lost |
 
 So it cures only small starts, and the starts that outlast a shutdown's minute are unlikely to be small. After its own crash the app starts again on the same files, and to undo those would also undo a long recovery's progress.
-It also took the signal and the grace from a start that is cut short, which `TestAShutdownWaitsOnlyAMinuteForAStart` requires.
+It also took the signal and the grace from a start that is cut short, which `TestAShutdownWaitsForAStartOnlyAsLongAsItsUnitAllows` requires.
 By reading, it would change every start of every app: a crash would repeat all that the start had done outside, and not just its last 50 ms. It was not kept.
 
-**Tests.** `TestAPlannedStopLetsAnAppThatHasCalledOutFinishStarting`, `TestAShutdownWaitsOnlyAMinuteForAStart`, `TestAnAppThatIsStillStartingKeepsAllOfItsGrace`,
+**Tests.** `TestAPlannedStopLetsAnAppThatHasCalledOutFinishStarting`, `TestAShutdownWaitsForAStartOnlyAsLongAsItsUnitAllows`, `TestAnAppThatIsStillStartingKeepsAllOfItsGrace`,
 `TestAStopBetweenTwoRunsHoldsBackTheNext`, `TestStopSignalsTheSidecarsThatHaveStartedAndStartsNoOther` and `TestKioskKeepsItsSessionsThoughItsNodeStopsWhileItLoadsThem`.
 `TestSleepLetsAnAppWithAGraceFinishStarting` passed before the fix too.
 

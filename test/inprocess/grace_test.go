@@ -21,7 +21,7 @@ func newStarting(t *testing.T, start time.Duration, callsOut bool) *polled {
 	c := newPolled(t, "stop_grace: 5s\nreaders: none\n")
 	c.spec.Env = map[string]string{startEnv: start.String(), consumeEnv: "y"}
 	if callsOut {
-		c.spec.Env[callEnv] = "y"
+		c.spec.Env[callEnv], c.spec.Outbound = "y", true
 	}
 	c.deploy("slow")
 	c.moveToBackup()
@@ -38,7 +38,9 @@ func (c *polled) deploy(name string) {
 func (c *polled) moveToBackup() {
 	elections := c.count("elected")
 	from, request := c.backup.operator, mover.Request{Verb: mover.MovePrimary, Site: c.backup.Site}
-	c.processes.Go(func() { _ = from.Change(c.t.Context(), serviceName, request, func(operator.Progress) {}) })
+	watching, stop := context.WithCancel(c.t.Context())
+	defer stop() // It would ask after a long start many times a second, which takes real time.
+	c.processes.Go(func() { _ = from.Change(watching, serviceName, request, func(operator.Progress) {}) })
 	testkit.Polling{Every: 100 * time.Millisecond, For: patience}.Await(c.t, "the move", func() bool { return c.count("elected") > elections })
 }
 
@@ -71,20 +73,18 @@ func TestAPlannedStopLetsAnAppThatHasCalledOutFinishStarting(t *testing.T) {
 	}
 }
 
-func TestAShutdownWaitsOnlyAMinuteForAStart(t *testing.T) {
+func TestAShutdownWaitsForAStartOnlyAsLongAsItsUnitAllows(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newStarting(t, 3*time.Minute, true)
-		if took := c.shutDown(); took > 2*time.Minute {
+		c := newStarting(t, 8*time.Minute, true)
+		if took := c.shutDown(); took > 6*time.Minute {
 			t.Errorf("the shutdown took %v", took)
 		}
 		c.primary.expectStop(t, 1)
+		c.expectKept(c.primary, "before-start.tar", "save", 1)
 	})
 }
 
 func TestAShutdownCutsNoStartShort(t *testing.T) {
-	if testkit.KnownBug(t, "1 of its starts were cut short") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		c := newStarting(t, 3*time.Minute, true)
 		c.shutDown()
@@ -157,14 +157,16 @@ func TestASaveOutlivesManyStartsThatAreKilledForTheirTime(t *testing.T) {
 }
 
 // newEndless returns a service that has moved to a start which has called out, and will never be healthy.
-func newEndless(t *testing.T) *polled {
+func newEndless(t *testing.T) *polled { return newEndlessFor(t, 5*time.Minute) }
+
+func newEndlessFor(t *testing.T, age time.Duration) *polled {
 	c := newPolled(t, "stop_grace: 5s\nreaders: none\n")
 	c.spec.Env = map[string]string{startEnv: "20s", consumeEnv: "y", callEnv: "y"}
 	c.deploy("slow")
 	c.backup.platform.hungStarts.Store(1)
 	c.moveToBackup()
 	c.primary, c.backup = c.backup, c.primary
-	time.Sleep(5 * time.Minute)
+	time.Sleep(age)
 	return c
 }
 
@@ -205,14 +207,6 @@ func TestARestartReplacesAStartThatHasCalledOutAndHangs(t *testing.T) {
 		c := newEndless(t)
 		request := release.Request{ID: "again", Power: release.Restart}
 		testkit.Must(c.backup.operator.Deploy(t.Context(), serviceName, request, func(operator.Progress) {}))
-		c.awaitWrite()
-	})
-}
-
-func TestAMoveLeavesAStartThatHasCalledOutAndHangs(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newEndless(t)
-		c.moveToBackup()
 		c.awaitWrite()
 	})
 }

@@ -144,7 +144,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 		_, _ = fmt.Fprintln(launcher.Output, greeting) // It never fails.
 	}
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
-	started.load = &p.load
+	started.load, started.imageRepaired = &p.load, make(chan struct{})
 	p.starts.Add(1)
 	started.broken = started.broken || launcher.Secrets[brokenEnv] != ""
 	started.astray, started.seeks = launcher.Spec.Env[astrayEnv] != "", launcher.Spec.Env[seekEnv]
@@ -252,7 +252,9 @@ type process struct {
 	mount  *mount
 	graces *atomic.Int32
 	calls  *atomic.Int32
-	load   *appLoad
+	// imageRepaired is closed by a test.
+	imageRepaired chan struct{}
+	load          *appLoad
 	// usesGrace is set if its spec asks for a stop_grace. Otherwise it exits as soon as it is told to.
 	usesGrace bool
 	// hangs has a slow start run out of time.
@@ -486,6 +488,8 @@ func (p *process) Close() error {
 	p.kill(errKilled)
 	return nil
 }
+
+func (p *process) OutliveImage() <-chan struct{} { return p.imageRepaired }
 
 func (p *process) Done() <-chan struct{} { return p.alive.Done() }
 func (p *process) Err() error            { return context.Cause(p.alive) }

@@ -55,6 +55,10 @@ func (cl *Client) Change(ctx context.Context, name string, request mover.Request
 			return errors.Join(carriedOut(request, reply.Plan, status), fmt.Errorf("the primary is at %s, but the app does not start there: %s; "+
 				"`driftwell logs %s` shows what it printed. It is tried again and again, and a deploy can replace it", status.Primary.Node, status.Problem, name))
 		}
+		staysPut := reply.Plan.Primary != "" && status.Primary.Node != "" && status.Primary.Node != reply.Plan.Primary
+		if ended && staysPut { // as it does for an app that is still starting
+			return fmt.Errorf("%w (%s)", carriedOut(request, reply.Plan, status), status.Problem)
+		}
 		stall.Heed(c)
 		now := planProgress(reply.Plan, status, c)
 		progress(now)

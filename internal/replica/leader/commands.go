@@ -38,6 +38,10 @@ const (
 // ErrUndrained means that a command did nothing, because writes were still running.
 var ErrUndrained = drain.ErrUndrained
 
+// ErrStartIsCut ends a move that could lose what the app had saved.
+var ErrStartIsCut = errors.New("the app is still starting, and may have its last save only in memory; " +
+	"move again when it is healthy, or with --force, which stops it")
+
 // inTurn runs a command when it is the only one.
 func (l *Leader) inTurn(ctx context.Context, kind lifecycle.Kind, run func() error) (err error) {
 	var c *lifecycle.Command
@@ -186,6 +190,9 @@ func (l *Leader) handOver(ctx, patience context.Context, h handover) error {
 		var resume func()
 		var err error
 		var woundDown bool
+		if l.mustSpareStart(p) && p.IsOverdue() {
+			return ErrStartIsCut
+		}
 		plan := drain.Plan{Purpose: drain.Handover, Policy: h.policy, Hold: h.drainTimeout, SparesJobs: h.sparesJobs}
 		ctx, resume, err = l.drain(ctx, patience, p, plan)
 		defer func() {
@@ -202,6 +209,9 @@ func (l *Leader) handOver(ctx, patience context.Context, h handover) error {
 		}()
 		if err != nil {
 			return err
+		}
+		if l.mustSpareStart(p) {
+			return ErrStartIsCut
 		}
 		if p.HasStopGrace() {
 			ctx = l.ctx // the caller's deadline does not allow for the grace
@@ -222,6 +232,10 @@ func (l *Leader) handOver(ctx, patience context.Context, h handover) error {
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
 	return l.cfg.Group.Handover(ctx, to, h.swap)
+}
+
+func (l *Leader) mustSpareStart(p *primary.Primary) bool {
+	return p.IsInCutStart() && !l.cfg.Store.Plan().Forced && !l.cfg.Shutdown.Begun()
 }
 
 // isBehind reports whether a member is up, and lacks some of what is committed.
@@ -373,6 +387,9 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	}
 	// Sleep is called off if the member has woken, and the app must then be left running.
 	if p.HasStopGrace() && (next != nil || !l.cfg.Awake()) {
+		if err := l.checkRoomForSave(); err != nil {
+			return err
+		}
 		if resume, err = l.finish(p, resume); err == nil && next == nil {
 			err = p.LeaveToSnapshots()
 		}

@@ -88,6 +88,7 @@ func (l *Leader) keepHold(saved chan struct{}) {
 	turn, cancel := l.untilStuck(ShutdownPatience)
 	defer cancel()
 	err := l.inTurn(turn, lifecycle.HandOver, func() error {
+		l.AwaitCutStart()
 		patience, cancel := context.WithTimeout(l.ctx, ShutdownPatience)
 		defer cancel()
 		patience, stop := notify.Either(patience, l.cfg.Shutdown.overdue)

@@ -9,6 +9,14 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
+// checkRoomForSave refuses a stop that can wait, if the node's disk would take hardly any of what the app saves.
+func (l *Leader) checkRoomForSave() error {
+	if diskspace.Room(diskspace.Entry, l.cfg.Space.FreeBytes(), 0) < 0 {
+		return fmt.Errorf("the app was not stopped, since what it saves could not commit: %w", diskspace.ErrDiskFull)
+	}
+	return nil
+}
+
 // CheckRoomForCut returns an error if some member's disk could not take a start's writes as one cut.
 // Its blocks are on this node's disk already, or else a rehearsal's are, whose place they will take.
 func (l *Leader) CheckRoomForCut(ctx context.Context, cutBytes int64) error {

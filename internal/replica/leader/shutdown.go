@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -25,6 +26,7 @@ type Shutdown struct {
 	// which is the default request_timeout.
 	begun, halfway, overdue context.Context
 	voting                  context.Context
+	begunAt                 atomic.Pointer[time.Time]
 }
 
 // NewShutdown returns one that has not begun.
@@ -33,12 +35,15 @@ func NewShutdown() *Shutdown {
 	overdue, expire := context.WithCancel(context.Background())
 	halfway, passHalfway := context.WithCancel(context.Background())
 	voting, stopVoting := context.WithCancel(context.Background())
-	return &Shutdown{begun: begun, halfway: halfway, overdue: overdue, voting: voting, Begin: sync.OnceFunc(func() {
+	s := &Shutdown{begun: begun, halfway: halfway, overdue: overdue, voting: voting}
+	s.Begin = sync.OnceFunc(func() {
+		s.begunAt.Store(new(time.Now()))
 		begin()
 		time.AfterFunc(ShutdownPatience/2, passHalfway)
 		time.AfterFunc(ShutdownPatience, expire)
 		time.AfterFunc(votingPatience, stopVoting)
-	})}
+	})
+	return s
 }
 
 // Begun reports whether the node is stopping.
@@ -46,6 +51,22 @@ func (s *Shutdown) Begun() bool { return s.begun.Err() != nil }
 
 // Voting ends when the node can wait no longer for an app on another node to stop.
 func (s *Shutdown) Voting() context.Context { return s.voting }
+
+// AwaitCutStart precedes a stop for the sake of a node's shutdown. It waits for a start that has the only copy of its
+// save in memory, for all the time that leaves enough to stop the app twice, with a start in between.
+func (l *Leader) AwaitCutStart() {
+	p := l.Primary()
+	if p == nil {
+		return
+	}
+	patience := votingPatience - 2*ShutdownPatience - 2*l.cfg.Store.Releases().Current.Spec.StopTime()
+	if begunAt := l.cfg.Shutdown.begunAt.Load(); begunAt != nil {
+		patience -= time.Since(*begunAt)
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, patience)
+	defer cancel()
+	p.AwaitCutStart(ctx)
+}
 
 // Leave is [Leader.StepDown] for a node that is stopping. It does not try again once the app has been stopped in
 // vain, since the graces would add up.

@@ -79,8 +79,10 @@ func (l *Leader) judgedLaunch(
 		noteStart = func() {}
 	}
 	return func() (primary.App, error) {
+		l.pinBeforeStart(launcher.Spec, head.View)
 		if roused := d; roused != nil {
 			d = nil
+			l.watchImage(roused.DozingApp, launcher.Spec)
 			return l.goOnWith(roused, noteStart), nil
 		}
 		defer l.cfg.TakeServiceTurn(l.ctx)()
@@ -92,6 +94,7 @@ func (l *Leader) judgedLaunch(
 		if err != nil {
 			return nil, err
 		}
+		l.watchImage(started, launcher.Spec)
 		launcher.Untried, launcher.GivesWay = false, false
 		executed, headStart := time.Now(), time.Duration(0)
 		if running, ok := started.(*app.App); ok {
@@ -108,6 +111,7 @@ func (l *Leader) judgedLaunch(
 				time.Since(executed).Milliseconds(), executed.Sub(began).Milliseconds()))
 			err := judge(mount.Stats())
 			if err == nil {
+				l.unpinBeforeStart()
 				noteStart()
 				l.noteSlowStart(head.View, headStart+time.Since(executed))
 			}
@@ -124,6 +128,7 @@ func (l *Leader) goOnWith(d *dozer, noteStart func()) primary.App {
 	}
 	return &judged{App: d, verdict: func() error {
 		l.cfg.Sandbox.Record("app-ready", "the app was started beforehand, and is ready")
+		l.unpinBeforeStart()
 		noteStart()
 		return nil
 	}}

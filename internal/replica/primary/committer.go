@@ -64,6 +64,8 @@ type committer struct {
 	mustAge atomic.Bool
 	// inGrace is set while the app is using its stop_grace.
 	inGrace atomic.Bool
+	// uncommittedSaves counts the planned stops whose last cut has not committed.
+	uncommittedSaves atomic.Int32
 	// entries counts those that have committed.
 	entries                   atomic.Uint64
 	cuts, unquietCuts, writes atomic.Uint64

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/primary/commit"
 	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 )
 
@@ -40,9 +41,9 @@ func (p *Primary) Finish() (restart func(), err error) {
 	defer cancel()
 	p.commits.setInGrace(true)
 	restart = p.app.stop(stopping, grace)
+	p.commits.update(p.commits.cutSave)
 	p.commits.setInGrace(false)
 
-	p.commits.update(p.commits.pipeline.CutAgain)
 	for {
 		before := p.commits.entries.Load()
 		if err := p.awaitLastCut(); err == nil || p.commits.entries.Load() == before {
@@ -50,6 +51,20 @@ func (p *Primary) Finish() (restart func(), err error) {
 		}
 	}
 }
+
+// cutSave follows the app's exit, within [committer.update].
+func (c *committer) cutSave(now time.Duration) {
+	if c.Err() == nil && !c.pipeline.DropsStart() { // Otherwise the app was killed, or had nothing to save.
+		c.uncommittedSaves.Add(1)
+		c.pipeline.Hold(&commit.Attempt{Tell: func(commit.Step) { c.uncommittedSaves.Add(-1) }})
+	}
+	c.pipeline.CutAgain(now)
+}
+
+func (c *committer) hasUncommittedSave() bool { return c.uncommittedSaves.Load() > 0 }
+
+// HasUncommittedSave reports whether the app has stopped in order, and what it wrote meanwhile is only in the head.
+func (p *Primary) HasUncommittedSave() bool { return p.commits.hasUncommittedSave() }
 
 // LeaveToSnapshots follows [Primary.Finish] for a service that falls asleep. What an app writes as it stops is kept
 // from live readers until its next start. That may be long in coming, so a copy that is cut off needs snapshots.

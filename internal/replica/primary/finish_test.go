@@ -193,3 +193,46 @@ func TestABacklogThatDoesNotCommitIsAwaitedOnlyOnce(t *testing.T) {
 		testkit.Check(r.t, err)
 	})
 }
+
+func (r *rig) roomForEntry(int, int64) error {
+	if r.logIsFull.Load() {
+		return errors.New("the log is full")
+	}
+	return nil
+}
+
+func (r *rig) stopAndSave() (goOn func(), err error) {
+	resume := testkit.Must(r.primary.drains.hold(r.t.Context()))
+	r.note("saved") // No cut follows until the app has stopped.
+	restart, err := r.primary.Finish()
+	return func() { restart(); resume() }, err
+}
+
+func TestAFullLogTakesWhatAnAppSavesAsItStops(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/"), "1")
+		r.logIsFull.Store(true)
+		_, err := r.stopAndSave()
+		testkit.Check(r.t, err)
+		r.expectCommittedNote("saved")
+	})
+}
+
+func TestNoStartConsumesASaveThatHasNotCommitted(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/"), "1")
+		r.holdCommits()
+		launches := r.launches.Load()
+		goOn, err := r.stopAndSave()
+		goOn()
+		<-time.After(time.Minute)
+		if err == nil || !r.primary.HasUncommittedSave() || r.launches.Load() != launches {
+			r.t.Errorf("the stop gave %v, and %d starts followed", err, r.launches.Load()-launches)
+		}
+		r.releaseCommits()
+		r.expect(r.post("b", "/"), "3") // The second is the app's farewell.
+		if r.primary.HasUncommittedSave() {
+			r.t.Error("the save has committed, and still counts")
+		}
+	})
+}

@@ -182,7 +182,7 @@ func (r *rig) migrate() (stop func()) {
 	ctx, stop := context.WithCancel(p.ctx)
 	go func() {
 		for notify.Sleep(ctx, time.Second/10) {
-			_ = systemfile.Leftovers.Store(p.cfg.Head, strings.Repeat("x", 100<<10)) // It fails as the primary ends.
+			_ = systemfile.Releases.Store(p.cfg.Head, strings.Repeat("x", 100<<10)) // It fails as the primary ends.
 			r.changes.Add(1)
 		}
 	}()

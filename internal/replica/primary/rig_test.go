@@ -97,6 +97,7 @@ type rig struct {
 	holds           atomic.Int32 // on the mount
 	loans           atomic.Int32 // of room, for a start
 	full            atomic.Bool
+	logIsFull       atomic.Bool
 	overQuota       atomic.Bool // until the next cut, which fails
 	unsavable       atomic.Bool // likewise
 	locked          atomic.Bool
@@ -195,7 +196,8 @@ func (r *rig) failOver() {
 				startFailure: startFailure,
 			}, nil
 		},
-		RoomForWrite: func(*exchange.Request) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
+		RoomForWrite: func(*exchange.Request) error { return nil },
+		RoomForEntry: r.roomForEntry, RoomForSave: func(int) error { return nil },
 		RoomForStart: r.roomForStart,
 		Report: func(kind, message string) {
 			if kind == eventWriteInterrupted {

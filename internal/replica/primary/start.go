@@ -44,7 +44,7 @@ func (l *Launches) areFree() bool { return l.holds.Load() == 0 }
 func (c *committer) beginStart(heedsHolds bool) (mayLaunch bool) {
 	c.update(func(time.Duration) {
 		isFree := !heedsHolds || c.launches.areFree()
-		if c.appMaySave && isFree && !c.pipeline.IsStarting() && c.pipeline.MayBeginStart() {
+		if c.appMaySave && isFree && !c.pipeline.IsStarting() && c.mayBeginStart() {
 			c.roomCheckBytes.Store(firstRoomCheckBytes)
 			c.pipeline.BeginStart()
 		}
@@ -54,10 +54,15 @@ func (c *committer) beginStart(heedsHolds bool) (mayLaunch bool) {
 	return mayLaunch
 }
 
+// mayBeginStart also waits for a save to commit. Until then the head has its only copy, which a start would consume.
+func (c *committer) mayBeginStart() bool {
+	return c.pipeline.MayBeginStart() && !c.hasUncommittedSave()
+}
+
 // awaitLaunch is beginStart, once the last run's writes are sealed and nothing holds launches.
 func (c *committer) awaitLaunch(ctx context.Context) (mayLaunch bool) {
 	for !c.beginStart(true) {
-		if c.launches.released.Until(ctx, c.launches.areFree) != nil || c.await(ctx, c.pipeline.MayBeginStart) != nil {
+		if c.launches.released.Until(ctx, c.launches.areFree) != nil || c.await(ctx, c.mayBeginStart) != nil {
 			return false
 		}
 	}
@@ -106,7 +111,7 @@ func (p *Primary) awaitStart(ctx context.Context, started App) error {
 	defer p.expectStart()()
 	for seen := p.cfg.Mount.Changes(); ; {
 		err := started.WaitHealthy(ctx)
-		if !errors.Is(err, app.ErrNeverHealthy) || !p.hasServed() || ctx.Err() != nil {
+		if !errors.Is(err, app.ErrNeverHealthy) || !p.hasServed() || ctx.Err() != nil || notify.Closed(started.Done()) {
 			return err
 		}
 		changes, failure := p.cfg.Mount.ChangesSoFar()
@@ -191,6 +196,18 @@ func (p *Primary) IsStarting() bool {
 func (p *Primary) TooEarlyToFinish() bool {
 	return p.IsStarting() && !p.commits.awaitsLaunch.Load() && !p.commits.is(p.commits.pipeline.CanDropStart)
 }
+
+// IsInCutStart reports whether a release that has served is in a start that cannot be undone, however long that has
+// taken. To stop it could lose a save that it has consumed.
+func (p *Primary) IsInCutStart() bool {
+	p.app.mu.Lock()
+	isStarting := p.app.starting != nil
+	p.app.mu.Unlock()
+	return isStarting && p.specHasGrace() && p.hasServed() && !p.commits.is(p.commits.pipeline.CanDropStart)
+}
+
+// AwaitCutStart returns when [Primary.IsInCutStart] no longer holds, when that start fails, or when ctx ends.
+func (p *Primary) AwaitCutStart(ctx context.Context) { p.awaitStartWhile(ctx, p.IsInCutStart) }
 
 // AwaitStart returns when it is no longer [Primary.TooEarlyToFinish], when that start fails, or when ctx
 // or the Primary ends.
