@@ -199,6 +199,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A directory kept its old mtime](a-directory-kept-its-old-mtime.md)
 - [A stat met attributes that were half stored](a-stat-met-attributes-that-were-half-stored.md)
 - [A changed file of the image was unusable on older kernels](a-changed-file-of-the-image-was-unusable.md)
+- [A killed copy-up kept its room](a-killed-copy-up-kept-its-room.md)
 - [A closed temporary file restarted the app](a-closed-temporary-file-restarted-the-app.md)
 - [A cut interrupted the app's calls](a-cut-interrupted-the-apps-calls.md)
 - [A signal ended a held sync](a-signal-ended-a-held-sync.md)

@@ -122,6 +122,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		}
 		fs.noteNewNames(volume.Inode(in.NodeId))
 		fs.noteMade(attr.Inode)
+		defer fs.noteCopyUp(attr, copyUp{volume.Inode(in.NodeId), name, in.Pid})
 		defer fs.noteCreation(attr)
 		defer fs.nodes.touch(attr.Inode)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
