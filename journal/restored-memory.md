@@ -35,7 +35,9 @@ if a peer's clock has gained more than 2 s and a tenth of the time since the las
 That covers case 1 whenever c's machine has not rebooted since the snapshot, even if its process has restarted or it never heard b's later self. A signal or a partition moves no boot clock, so P47 holds as before.
 
 - **Left:** a hypervisor that sets the clock forward after a restore; peers that have all rebooted; and a partition after the restore that lasts ten times as long as the restore undid, which uses up the allowance.
-- **Cost:** on a guest with no generation ID and no `--trust-memory`, a hypervisor's pause that stops the clock for about 3 s counts as a power cut. So does a peer that is restored to a later snapshot than the one it was running, for those who hear it.
+- **Cost:** on a guest with no generation ID and no `--trust-memory`, a hypervisor's pause that stops the clock for about 3 s counts as a power cut. So does a peer's clock that leaps forward, for a node that has no session with another peer from before the leap.
+- **A wrong guess.** The first form believed any one peer, since we took a leap for too rare to matter. An independent test restarted one node with its clock 30 s ahead, and all the others ended. A restore breaks every session, so one that has
+  lasted throughout now clears the node (`TestOnePeersClockThatLeapsEndsNoProcess`). Two machines that are restored together with their connection clear each other, which is more than f = 1 allows.
 - **Rejected on paper:** to number pongs by the boot clock. That needs no question, but the reading would come a beat after the session had opened, and says nothing of which boot it is from.
 
 `TestABootClockThatSlipsAgainstARestartedPeersEndsTheProcess` shows it with clocks that the test moves. No real machine was restored.

@@ -31,10 +31,17 @@ func (m *Mesh) answerQuestion(from id.Node, asked uint64) uint64 {
 // checkAnswer takes the two halves of the reply to a question, which was asked at a time on the boot clock.
 func (r *remote) checkAnswer(highestPong uint64, clock reading, askedAt time.Duration) error {
 	m, peer := r.mesh, r.mesh.server.sender(r.node)
-	hasForgotten := highestPong&^answerBits > peer.pongs.Load()
-	hasSlipped := m.distrustsMemory && peer.clock.showsSlip(clock, askedAt, m.bootClock())
-	if !hasForgotten && !hasSlipped {
+	v := sound
+	if highestPong&^answerBits > peer.pongs.Load() {
+		v = slipped
+	} else if m.distrustsMemory {
+		v = peer.clock.judge(m, clock, askedAt)
+	}
+	switch v {
+	case sound:
 		return nil
+	case undecided:
+		return errors.New("its boot clock has gained on this machine's, and other peers have yet to show which is wrong")
 	}
 	if r.mesh.rewound != nil {
 		r.mesh.rewound()

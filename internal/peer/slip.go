@@ -6,8 +6,11 @@ package peer
 //
 // A partition, a signal or a step of the wall clock moves neither. A hypervisor that stops this machine's clock looks
 // the same as a restore, and one that sets it forward after a restore hides that.
+//
+// The peer's clock may also have leapt. A restore breaks every session, so one that has lasted throughout shows that.
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -38,20 +41,58 @@ type clockWitness struct {
 	last reading
 	// askedAt is this machine's clock before the peer took that reading.
 	askedAt time.Duration
+	// heardAt is when it came, and slippedAt when a later one first showed a slip, both on [Mesh.clock].
+	heardAt, slippedAt time.Duration
 }
 
-// showsSlip takes a reading that was made between two times on this machine's clock. It reports whether the peer's has
-// gained on that since the last. No delay can make it seem to have.
-func (w *clockWitness) showsSlip(now reading, askedAt, answeredAt time.Duration) bool {
+// A verdict is what a peer's clock shows of this machine.
+type verdict int
+
+const (
+	sound verdict = iota
+	undecided
+	slipped
+)
+
+// gains reports whether the peer's clock has gained on this machine's, up to a reading that had come by answeredAt.
+// No delay can make it seem to have.
+func (w *clockWitness) gains(now reading, answeredAt time.Duration) bool {
+	own := answeredAt - w.askedAt
+	return now.boot() == w.last.boot() && now.clock()-w.last.clock() > own+own/driftDivisor+leastSlip
+}
+
+// judge takes a reading that was asked for at a time on this machine's boot clock.
+func (w *clockWitness) judge(m *Mesh, now reading, askedAt time.Duration) verdict {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if now.boot() == 0 {
-		return false
+		return sound
 	}
-	own := answeredAt - w.askedAt
-	if now.boot() == w.last.boot() && now.clock()-w.last.clock() > own+own/driftDivisor+leastSlip {
-		return true
+	if w.gains(now, m.bootClock()) {
+		w.slippedAt = cmp.Or(w.slippedAt, m.clock())
+		if v := m.judgeBySessions(w.heardAt, w.slippedAt); v != sound {
+			return v
+		}
 	}
-	w.last, w.askedAt = now, askedAt
-	return false
+	w.last, w.askedAt, w.heardAt, w.slippedAt = now, askedAt, m.clock(), 0
+	return sound
+}
+
+// judgeBySessions looks for one that has worked from before one time until after another. Those that a restore has
+// broken seem to be up until they time out, and the verdict waits for that.
+func (m *Mesh) judgeBySessions(from, until time.Duration) verdict {
+	v := slipped
+	for _, r := range *m.published.Load() {
+		s := r.session.Load()
+		if s == nil || s.heartbeats == nil {
+			continue
+		}
+		if began := s.heartbeats.start.Sub(m.started); began < from {
+			if s.heartbeats.hasAnswered(until - began) {
+				return sound
+			}
+			v = undecided
+		}
+	}
+	return v
 }

@@ -52,6 +52,36 @@ func TestABootClockThatSlipsAgainstARestartedPeersEndsTheProcess(t *testing.T) {
 	}
 }
 
+func TestOnePeersClockThatLeapsEndsNoProcess(t *testing.T) {
+	t.Parallel()
+	authority := testkit.Must(pki.NewAuthority())
+	var rewound, leap atomic.Int64
+	start := func(node string, ahead *atomic.Int64) *Mesh {
+		m := testkit.Must(New(Config{
+			Credentials: testkit.Must(authority.Issue(pki.Node, node)), Listen: "127.0.0.1:0", DownAfter: 10 * time.Second,
+			Rewound: func() { rewound.Add(1) }, DistrustsMemory: node == "b",
+			BootClock: func() time.Duration { return time.Minute + time.Duration(ahead.Load()) },
+		}))
+		t.Cleanup(func() { _ = m.Close() })
+		return m
+	}
+	a, b := start("a", new(atomic.Int64)), start("b", new(atomic.Int64))
+	a.SetPeers(map[id.Node]string{"b": b.Addr()})
+	b.SetPeers(map[id.Node]string{"a": a.Addr()})
+	testkit.Await(t, "a is up", func() bool { return b.Alive("a") })
+	for range 2 {
+		c := start("c", &leap)
+		c.SetPeers(map[id.Node]string{"b": b.Addr()})
+		b.SetPeers(map[id.Node]string{"a": a.Addr(), "c": c.Addr()})
+		testkit.Await(t, "c is up", func() bool { return b.Alive("c") || rewound.Load() > 0 })
+		testkit.Check(t, c.Close())
+		leap.Add(int64(time.Hour))
+	}
+	if rewound.Load() > 0 {
+		t.Error("b has taken itself for restored, though its session with a never broke")
+	}
+}
+
 func TestOnlyAPeersClockThatGainsShowsASlip(t *testing.T) {
 	const boot, other, s = 1 << 40, 2 << 40, time.Second
 	for name, c := range map[string]struct {
@@ -66,8 +96,8 @@ func TestOnlyAPeersClockThatGainsShowsASlip(t *testing.T) {
 		"a pong's number of 0.5.0": {90_000, 10 * s, false},
 		"five seconds are missing": {readingOf(boot, 115*s), 10 * s, true},
 	} {
-		var w clockWitness
-		if w.showsSlip(readingOf(boot, 100*s), 0, 5*s) || w.showsSlip(c.next, c.answeredAt, c.answeredAt) != c.want {
+		w := clockWitness{last: readingOf(boot, 100*s)}
+		if w.gains(c.next, c.answeredAt) != c.want {
 			t.Errorf("%s: want %t", name, c.want)
 		}
 	}
