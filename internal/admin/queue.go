@@ -22,7 +22,7 @@ type Queue interface {
 	Leftovers() (map[id.Service]queue.Leftover, error)
 	Purge(service id.Service) error
 	Depths() map[string]queue.Depth
-	Exposed(ctx context.Context, name string) []queue.Depth
+	Exposed(ctx context.Context, name string) (holders []queue.Depth, silent []id.Node)
 	DepthsAt(ctx context.Context, node id.Node) (map[string]queue.Depth, error)
 }
 

@@ -19,10 +19,13 @@ func (s *Server) countQueuedWrites(ctx context.Context, service catalog.Service,
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	if holders := s.Queue.Exposed(ctx, service.ID.Name); len(holders) > 0 {
+	if holders, silent := s.Queue.Exposed(ctx, service.ID.Name); len(holders) > 0 {
 		to.Redundant = false
 		to.Problem = cmp.Or(to.Problem, fmt.Sprintf("redundancy is reduced: %s has yet to copy %d of its queued writes "+
 			"to %d sites; see `driftwell queue %s`", holders[0].Node, holders[0].Exposed, service.Spec.F+1, service.ID.Name))
+	} else if len(silent) > 0 {
+		to.Redundant = false
+		to.Problem = cmp.Or(to.Problem, fmt.Sprintf("%s has not said whether its queued writes have their copies", silent[0]))
 	}
 }
 

@@ -11,7 +11,11 @@ import (
 func (c *cluster) expectExposed(at id.Node, want string) {
 	c.t.Helper()
 	got := ""
-	for _, d := range c.machines[at].queue.Exposed(c.t.Context(), "shop") {
+	holders, silent := c.machines[at].queue.Exposed(c.t.Context(), "shop")
+	for _, node := range silent {
+		got += string(node) + "?"
+	}
+	for _, d := range holders {
 		got += fmt.Sprint(d.Node, d.Exposed)
 	}
 	if got != want {
@@ -49,6 +53,20 @@ func TestAWriteIsExposedUntilItsLostCopyIsRestored(t *testing.T) {
 		c.heal()
 		c.expectRuns("one", 1)
 		c.expectRuns("two", 1)
+	})
+}
+
+func TestAHolderThatIsTooBusyToAnswerMayHaveExposedWrites(t *testing.T) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		c.change(func() {
+			c.intercept = func(to id.Node, method string, call func() ([]byte, error)) ([]byte, error) {
+				if to == "b" && method == depthsMethod {
+					return nil, errors.New("the link is too narrow")
+				}
+				return call()
+			}
+		})
+		c.expectExposed("c", "b?")
 	})
 }
 
