@@ -159,6 +159,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### Images and restores
 
 - **A site that is given up keeps its images:** `TestASiteThatIsGivenUpErasesTheServicesImages`. Every node keeps what any record names. To try: drop them once the members have the images that a rollback needs.
+- **A restore leaves old settings in a layer's files:** `TestARestoreGivesItsSecretsToTheFilesOfALayer`. It promotes its release with no private starts. To try: restore with the moment's own settings, stopped, and then roll out the new ones.
 - **A forged release history takes over 2,000 times its size to read:** `TestAForgedHistoryTakesLittleMoreMemoryThanItsSize`. To try: count its objects before decoding, with a bound that no real history can reach.
 
 ## Overload

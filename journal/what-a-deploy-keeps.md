@@ -24,7 +24,7 @@ Docker makes a new container when a variable changes. A layer may hold data, so 
 |---|---|
 | that both fresh starts write alike, or that neither writes | It stays, unless it has an old secret, or is a file of the image that has gained another old value. |
 | that the new release's start renews by itself | It stays. |
-| that is just as the old release's fresh start writes it | It gets the bytes on which two fresh starts of the new release agree. |
+| that is just as the old release's fresh start writes it | It gets the bytes on which two fresh starts of the new release agree, unless it [may be part of a store](bugs/a-changed-variable-tore-a-store.md). |
 | any other | The release is refused. |
 
 A first idea was to remove every file that a fresh start makes again. That tears a store whose constant files are among them, and leaves a placeholder in use if a marker tells the entry point to skip its work.
@@ -35,5 +35,7 @@ To refuse whenever the layer has data was simpler, but an app without `state` co
 - A value that is shorter than six bytes, or is encoded, goes unnoticed in a file that every start changes, or that only requests write.
 - A file that only the new settings would make is not added, if a marker has the entry point skip it.
 - "Newer" compares files' times of change with the time of a release. If the service moved to a node whose clock is behind, and wrote only within that difference, a layer that `--force` left comes back unasked.
+- A restore makes no private starts, so [the layer keeps the settings of its moment](open.md#images-and-restores).
+- A file of the image is replaced even if it is part of a store in the layer, unless another file's name begins with its own.
 - A change of only a file's owner or mode stays behind with no refusal.
 - A forced rollback brings back all that `--force` had left, caches included.

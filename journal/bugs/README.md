@@ -932,6 +932,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An ended deploy held its name](an-ended-deploy-held-its-name.md)
 - [A rollback revived a cache](a-rollback-revived-a-cache.md)
 - [A changed secret did not reach the app](a-changed-secret-did-not-reach-the-app.md)
+- [A changed variable tore a store in a layer](a-changed-variable-tore-a-store.md)
 - [One container's finds excused another](one-containers-finds-excused-another.md)
 - [`check` called a file of data disposable](check-called-data-disposable.md)
 - [An upload that was damaged in the spool was acknowledged](a-damaged-upload-was-acknowledged.md)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -172,6 +173,10 @@ func TestNewSettingsReachTheFilesIntoWhichAStartFillsThem(t *testing.T) {
 	c.Run("rollback", s.Name)
 	expect("a rollback", "first")
 
+	s.Expect("200", "london-1", "PUT /file/etc/app.conf-wal", "saved")
+	expectRefusal(c, deployArgs(c, spec.WithEnv("TOKEN", "second")), "into /etc/app.conf, and")
+	s.Expect("200", "london-1", "DELETE /file/etc/app.conf-wal", "")
+
 	const filledInLater = "PUT /file/etc/late.conf"
 	c.Deploy(spec.WithEnv("TOKEN", "second"))
 	s.Expect("200", "london-1", filledInLater, "token=second")
@@ -195,6 +200,37 @@ func TestNewSettingsReachTheFilesIntoWhichAStartFillsThem(t *testing.T) {
 	expectRefusal(c, withSecret(spec, "third-token"), "into /etc/app.conf, and")
 	c.Run(append(withSecret(spec, "third-token"), "--force")...)
 	expect("a forced secret", "fresh-token edited")
+}
+
+func TestNewSettingsReplaceNoFileThatMayBePartOfAStore(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	spec := drawerSpec().WithEnv("SEEDED", "/store/format")
+	s := c.Deploy(spec.WithEnv("TOKEN", "first"), "--primary", "london")
+	c.Deploy(spec.WithEnv("TOKEN", "second"))
+	expectFiles(s, "a change to an empty store", map[string]string{"/store/format": "second"})
+
+	s.Expect("200", "london-1", "PUT /file/store/rows/a", "saved")
+	spec = spec.WithEnv("TOKEN", "third")
+	expectRefusal(c, deployArgs(c, spec), "into /store/format, and", "has /store/rows/a, which `scratch` would lose")
+	c.Deploy(spec.With(rig.Spec{"state": "/store"}))
+	expectFiles(s, "a change to a used store", map[string]string{"/store/format": "second", "/store/rows/a": "saved"})
+}
+
+func TestARestoreGivesItsSecretsToTheFilesOfALayer(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "token=leaked-token") {
+		return
+	}
+	c := rig.Up(t, threeSites())
+	spec := c.Extended(drawerSpec(), map[string]string{"etc/app.conf": "token=@TOKEN@"})
+	secrets, backup := filepath.Join(t.TempDir(), "env"), filepath.Join(t.TempDir(), "backup")
+	s := c.Deploy(spec.WithEnv("TEMPLATE", "/etc/app.conf", "TOKEN", "leaked-token"), "--primary", "london")
+	c.Run("backup", s.Name, backup)
+	c.Run("delete", s.Name, "--yes")
+	c.Must(os.WriteFile(secrets, []byte("TOKEN=fresh-token\n"), 0o600))
+	c.Run("restore", backup, "--secrets", secrets)
+	expectFiles(s, "a restore", map[string]string{"/etc/app.conf": "token=fresh-token"})
 }
 
 func TestAFreshRestartSetsTheLayerAsideUntilACommandErasesIt(t *testing.T) {

@@ -76,8 +76,9 @@ type Change struct {
 	SetAsideAs string
 	// ErasesOld erases every layer that no container of either release has.
 	ErasesOld bool
-	// Rewrites give the new settings to files that have the old ones.
+	// Rewrites give the new settings to files that have the old ones. Made is what the old release's start writes.
 	Rewrites []Rewrite
+	Made     Made
 	// OnCarry, if set, is called when files are about to move from an old layer into a state directory.
 	OnCarry func()
 

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/state/layers"
@@ -51,6 +53,18 @@ type Rewrite struct {
 	File layers.File
 	From layers.Content
 	To   Copy
+}
+
+// Made has the files that a start writes on an empty layer.
+type Made map[layers.File]layers.Content
+
+func (m Made) accountsFor(view *volume.View, file layers.File) bool {
+	made, isMade := m[file]
+	if !isMade {
+		return false
+	}
+	has, err := layers.ContentIn(view, file.InVolume())
+	return err == nil && has == made
 }
 
 // EachKept visits the files and links that a container has written, and that the next release would find in the same
@@ -101,7 +115,61 @@ func (c Change) KeepsAny(view *volume.View, container string) (found bool, _ err
 	return found, err
 }
 
+// InStores returns those of some files that may be part of a store, whose other files go with them as they are. One
+// that the image lacks may be, if its layer has any data. One of the image may be, if its name begins that of some
+// data, as a database's begins its log's.
+func (c Change) InStores(view *volume.View, files []layers.File, made Made) (map[layers.File]bool, error) {
+	found, hasData := map[layers.File]bool{}, map[string]bool{}
+	for _, file := range files {
+		found[file], hasData[file.Container] = false, false
+	}
+	for container := range hasData {
+		err := c.EachKept(view, container, func(data layers.File, _ volume.Attr) error {
+			if made.accountsFor(view, data) {
+				return nil
+			}
+			hasData[container] = true
+			for stem := data; !strings.HasSuffix(stem.Path, "/"); {
+				stem.Path = stem.Path[:len(stem.Path)-1]
+				if _, isSought := found[stem]; isSought {
+					found[stem] = true
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, file := range files {
+		_, inImage := c.Original(file, 0)
+		found[file] = found[file] || !inImage && hasData[file.Container]
+	}
+	return found, nil
+}
+
+// checkStores returns an error if data has come since the rewrites were chosen.
+func (c Change) checkStores(view *volume.View) error {
+	var replaced []layers.File
+	for _, r := range c.Rewrites {
+		if r.To.Content != (layers.Content{}) {
+			replaced = append(replaced, r.File)
+		}
+	}
+	inStore, err := c.InStores(view, replaced, c.Made)
+	for _, file := range replaced {
+		if inStore[file] {
+			return fmt.Errorf("give %s the new settings: the app has written other files meanwhile, so try again",
+				printable(file.String()))
+		}
+	}
+	return err
+}
+
 func (c Change) rewrite(t tree) error {
+	if err := c.checkStores(t.view); err != nil {
+		return err
+	}
 	for _, r := range c.Rewrites {
 		has, err := layers.ContentIn(t.view, r.File.InVolume())
 		if err == nil && has != r.From && !c.Next.IsDisposable(r.File.Path) {
@@ -139,12 +207,46 @@ func (t tree) replace(name string, with Copy) error {
 }
 
 // OutdatedError returns the refusal of a release whose new settings may not reach some files.
-func (c Change) OutdatedError(files []layers.File) error {
+func (c Change) OutdatedError(view *volume.View, files []layers.File, made Made) error {
 	var entries []Entry
 	for _, file := range files {
 		entries = append(entries, Entry{File: file})
 	}
-	return fmt.Errorf("the app may have put its old variables, secrets or files into %s, and a start would not "+
-		"replace them there. %sWith --force they stay as they are, until `driftwell restart "+
-		"--fresh` sets the whole layer aside", listed(entries), remedies(c.Next, entries))
+	text := fmt.Sprintf("the app may have put its old variables, secrets or files into %s, and a start would not "+
+		"replace them there. ", listed(entries))
+	switch others, err := c.neighbours(view, entries, made); {
+	case err != nil:
+		return err
+	case len(others) > 0:
+		text += fmt.Sprintf("The same directory has %s, which `scratch` would lose too. ", listed(others))
+	}
+	return errors.New(text + remedies(c.Next, entries) +
+		"With --force they stay as they are, until `driftwell restart --fresh` sets the whole layer aside")
+}
+
+// neighbours lists some other files that may be data, in the directories that a refusal offers for `scratch`.
+func (c Change) neighbours(view *volume.View, entries []Entry, made Made) (found []Entry, _ error) {
+	isNamed, offered := map[layers.File]bool{}, map[string]dirs{}
+	for _, entry := range entries {
+		isNamed[entry.File] = true
+		if entry.dir() != "/" {
+			offered[entry.Container] = append(offered[entry.Container], entry.dir())
+		}
+	}
+	for _, container := range slices.Sorted(maps.Keys(offered)) {
+		tops := fewer(offered[container])
+		err := c.EachKept(view, container, func(file layers.File, _ volume.Attr) error {
+			if len(found) == maxNamed {
+				return fs.SkipAll
+			}
+			if tops.cover(file.Path) && !isNamed[file] && !made.accountsFor(view, file) {
+				found = append(found, Entry{File: file})
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
 }

@@ -100,6 +100,7 @@ func (r *Rollout) attempt(pending release.Release) error {
 	if err != nil {
 		return err
 	}
+	change.Made = layout.Made{}
 	change.Rewrites, err = r.rewritesFor(pending, change)
 	if err != nil {
 		return err

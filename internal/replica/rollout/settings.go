@@ -88,8 +88,8 @@ type refresh struct {
 	suspects                         map[layers.File]*suspect
 }
 
-// rewritesFor returns the files that must be replaced for a release's settings to reach its containers. Its error is an
-// [*operator.AppError] if those may not reach some file, which may also hold data.
+// rewritesFor returns the files that must be replaced for a release's settings to reach its containers, and fills
+// change.Made. Its error is an [*operator.AppError] if those may not reach some file, which may also hold data.
 func (r *Rollout) rewritesFor(pending release.Release, change layout.Change) ([]layout.Rewrite, error) {
 	if change.OldImage == nil || pending.HasAppOf(r.history().Current()) {
 		return nil, nil
@@ -115,7 +115,7 @@ func (r *Rollout) rewritesFor(pending release.Release, change layout.Change) ([]
 	if err := f.repeatFreshStart(); err != nil {
 		return nil, err
 	}
-	return f.conclude()
+	return f.conclude(live)
 }
 
 func (f *refresh) compareSettings(live *volume.View) error {
@@ -185,7 +185,7 @@ func (f *refresh) findSuspects(live *volume.View) error {
 		return f.eachKept(view, func(file layers.File, _ volume.Attr) error {
 			if s := note(file); s != nil {
 				s.old, _ = layers.ContentIn(view, file.InVolume()) // what cannot be read equals nothing
-				f.suspects[file] = s
+				f.suspects[file], f.change.Made[file] = s, s.old
 			}
 			return nil
 		})
@@ -264,13 +264,17 @@ func (f *refresh) repeatFreshStart() error {
 	return err
 }
 
-func (f *refresh) conclude() (rewrites []layout.Rewrite, _ error) {
+func (f *refresh) conclude(live *volume.View) (rewrites []layout.Rewrite, _ error) {
+	inStore, err := f.change.InStores(live, slices.Collect(maps.Keys(f.suspects)), f.change.Made)
+	if err != nil {
+		return nil, err
+	}
 	var outdated []layers.File
 	byName := func(a, b layers.File) int { return strings.Compare(a.String(), b.String()) }
 	for _, file := range slices.SortedFunc(maps.Keys(f.suspects), byName) {
 		switch s := f.suspects[file]; {
 		case s.isReached:
-		case s.mayBeRewritten() && s.isRepeated:
+		case s.mayBeRewritten() && s.isRepeated && !inStore[file]:
 			rewrites = append(rewrites, layout.Rewrite{File: file, From: s.live, To: s.fresh})
 		case f.pending.Spec.IsDisposable(file.Path):
 			rewrites = append(rewrites, layout.Rewrite{File: file, From: s.live})
@@ -279,7 +283,7 @@ func (f *refresh) conclude() (rewrites []layout.Rewrite, _ error) {
 		}
 	}
 	if len(outdated) > 0 && !f.pending.IsForced() {
-		return nil, &operator.AppError{Err: f.change.OutdatedError(outdated)}
+		return nil, &operator.AppError{Err: f.change.OutdatedError(live, outdated, f.change.Made)}
 	}
 	return rewrites, nil
 }

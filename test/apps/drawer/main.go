@@ -16,6 +16,7 @@
 //	STAMP       is written at each start, with new bytes
 //	TEMPLATE    has the variable TOKEN filled in for @TOKEN@ at each start, as by sed -i
 //	HASH        is made if it is missing, with bytes that are new each time
+//	SEEDED      is made if it is missing, with the variable TOKEN
 //	PID_FILE    is made at each start, which fails if it exists
 //	NAMELESS    is made and removed at each start, and has its mode changed by each request
 //	ACCESS_LOG  gets a line for each request
@@ -52,6 +53,7 @@ func main() {
 	err := errors.Join(save(os.Getenv("SETTINGS"), "settings", os.O_TRUNC), save(os.Getenv("STAMP"), self, os.O_TRUNC),
 		save(os.Getenv("PID_FILE"), "1", os.O_EXCL), fillIn(os.Getenv("TEMPLATE")))
 	_ = save(os.Getenv("HASH"), self, os.O_EXCL) // An earlier start may have made it.
+	_ = save(os.Getenv("SEEDED"), os.Getenv("TOKEN"), os.O_EXCL)
 	if name := os.Getenv("NAMELESS"); name != "" && err == nil {
 		nameless, err = os.Create(name)
 		err = errors.Join(err, os.Remove(name))
