@@ -14,7 +14,18 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - **A start that has been cut and hangs [is never killed](uncut-starts.md#a-start-that-runs-out-of-time),** where 0.4.0 tried again: `TestAStartThatHasCalledOutAndHangsIsTriedAgain`. To try: kill it if it has removed or rewritten nothing that the last run wrote as it stopped.
 - **A start that has made a call can lose the save that it consumed, if its node crashes:** `TestASaveOutlivesAFailoverInAStartThatHasCalledOut`. [The call must rest on committed state](uncut-starts.md#what-is-left), as an attempt showed.
+- **A first deploy that fails [is undone after a call](bugs/a-call-left-on-a-state-that-was-given-up.md):** `TestANewServiceIsKeptIfItFailsAfterACall`. To try: make its founding final at the first call, as an instance's is.
+- **A failover [ends a release's trial](bugs/a-failed-release-changed-the-service-it-uses.md), so its calls to `uses` no longer wait:** `TestAReleaseThatWasNeverHealthyCallsNoServiceAfterAFailover`. To try: record in the history that it has yet to be healthy.
 - **A release that has taken over at its call, and then fails, [does not always go back](outbound-calls.md#starts):** `TestAnInstanceGoesBackFromAReleaseThatTookOverAndFailed`. The test has instances, and not moved files or `--fresh`. No cure was built.
+
+### Deploys and ways back
+
+- **The checks of a deploy [miss some files of a layer](what-a-deploy-keeps.md#what-it-misses):** `TestAShortValueIsNoticedInAFileThatEachStartChanges`, `TestStaleFilesDoNotComeBackBesideAWriteByASlowClock`, `TestANewModeOfAFileHoldsUpANewImage`.
+  No test has an encoded value, or a file that a marker skips. To try for the clocks: compare versions of the volume.
+- **A sidecar that nothing waits for [is not judged by itself](bugs/one-containers-finds-excused-another.md):** `TestASidecarThatNothingWaitsForMayNotIgnoreItsData`. It may not have started by the time that the release is healthy.
+- **An export and a backup of 0.5.0 [do not say that they have a later release's writes](ways-back.md#what-is-left):** `TestAnImportStartsNoOldCodeOnALaterReleasesWrites`. The test has an export. Nothing in such a backup could show it. In mid-upgrade, a primary of 0.5.0 exports as that release did.
+- **A restore of a whole service forgets that a release had halted:** `TestARestoredServiceKnowsThatItsReleaseHadHalted`. It begins a new directory and a new history. By reading, `rollback` then finds no earlier release.
+- **A rollback across the upgrade [can withhold a variable](withheld-secrets.md):** `TestAReleaseFromBeforeTheUpgradeGetsItsVariableBack`. A release that was superseded before version 6 keeps no names of secrets.
 
 ### An app's files
 
@@ -74,6 +85,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 ### Disks
 
 - [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md) keeps a deleted service's writes while a neighbour may need it: `TestADeletionErasesQueuedWritesFromADamagedLogThatANeighbourShares`. To try: a key for each service.
+- **Shares of a short disk [do not bound running writes, or those with no request](shared-disks.md#what-is-still-not-bounded):** `TestLargeWritesThatBeginTogetherLeaveADiskItsFloor`. The test has only the first kind. A request does not say how much it will write.
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk [returns only if its own log or a replaced copy has the room](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** It cannot catch up with a state that has shrunk.
@@ -160,6 +172,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
 
 - **A site that is given up keeps its images:** `TestASiteThatIsGivenUpErasesTheServicesImages`. Every node keeps what any record names. To try: drop them once the members have the images that a rollback needs.
 - **A restore leaves old settings in a layer's files:** `TestARestoreGivesItsSecretsToTheFilesOfALayer`. It promotes its release with no private starts. To try: restore with the moment's own settings, stopped, and then roll out the new ones.
+- **A secret that a backup never knew becomes a variable:** `TestASecretThatABackupNeverKnewReachesNoContainer`. To try: withhold those that it does not name, unless the restore has `--spec`.
+- **`init --compose` leaves a password inside a longer text:** `TestAPasswordInsideALongerTextBecomesAReference`. To replace every match [cut passwords out of paths](bugs/init-cut-a-password-out-of-a-path.md).
 - **A forged release history takes over 2,000 times its size to read:** `TestAForgedHistoryTakesLittleMoreMemoryThanItsSize`. To try: count its objects before decoding, with a bound that no real history can reach.
 
 ## Overload
@@ -301,8 +315,6 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - Seen once: closed calls use up all 512 places of `uses` if the callee never closes. By reading, the relay's keep-alive probes free each after about 75 s.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: a sidecar that needs the network may fail a rehearsal.
-- A restore of a whole service forgets that a release had halted, so each instance rehearses it again, and takes it if it passes. By reading, `rollback` then finds no earlier release.
-- A backup of 0.5.0 does not say whether it has a later release's writes, and no export does. In mid-upgrade, a primary of 0.5.0 exports as that release did. See [the ways back](ways-back.md).
 - By reading: more than f dead sites still seal a directory after a lossless restart.
 - Seen once: `restore-finished` vanished from `events` after a power cut.
 - Seen in the simulation: a stopping voter gives up its wait for a holder whose hello comes before its node counts as up. After a reboot it would then lack its proof.

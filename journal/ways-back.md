@@ -30,5 +30,6 @@ We found no entry that 0.4.0's reader refuses and 0.5.0's accepts. So both get t
 
 - An export has only files. An import starts the app whatever wrote them, under the new service's host name.
 - A backup of 0.5.0 has no marks, and its host name is taken from its spec.
+- A restore of a whole service forgets that a release had halted.
 - 0.4.0's `deploy --import` passes over layers that lie beside its directory, and no node can tell.
 - Under another key, an app can miss a store that is named by a hash of the old one. The restore only warns of that.

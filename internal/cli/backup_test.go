@@ -1,12 +1,18 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestARestoreUnderAnotherNameKeepsTheOrderOfSidecars(t *testing.T) {
@@ -80,5 +86,26 @@ func TestARestoreRefusesWhatTheImageLacks(t *testing.T) {
 		if _, err := r.chooseSpec(); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("with %q, got %v", more, err)
 		}
+	}
+}
+
+func TestASecretThatABackupNeverKnewReachesNoContainer(t *testing.T) {
+	if testkit.KnownBug(t, `every container gets \[LATER OLD\]`) {
+		return
+	}
+	sh := newShell(t)
+	cluster := sh.withCluster()
+	var saved strings.Builder
+	w := backup.NewWriter(&saved)
+	testkit.Check(t, json.NewEncoder(w).Encode(operator.Manifest{
+		Service: id.Service{Name: "shop", Incarnation: 1}, Spec: shopSpec, Secrets: []string{"OLD"},
+		ImageDigest: "sha256:" + strings.Repeat("1", 64), ImageBytes: 1, // The line's end passes for the image.
+	}))
+	testkit.Check(t, w.Finish())
+	sh.write("shop.backup", saved.String())
+	sh.write("today.env", "OLD=first\nLATER=of a sidecar\n")
+	sh.run("restore $DIR/shop.backup --secrets $DIR/today.env", exitOK)
+	if got := cluster.Host.State().History.Current().Needed(); len(got) != 1 {
+		t.Errorf("every container gets %v", got)
 	}
 }

@@ -71,3 +71,14 @@ cache:
 		"DB_PW changes all of these: db's POSTGRES_PASSWORD, web's SHOP_DB_PASSWORD, web's command.",
 		"CACHE_PASSWORD changes all of these: cache's command, cache's healthcheck, web's CACHE.")
 }
+
+func TestAPasswordInsideALongerTextBecomesAReference(t *testing.T) {
+	if testkit.KnownBug(t, `LOGIN:app/Zx81kqP0aa`) {
+		return
+	}
+	const services = `web:
+  image: shop
+  ports: ['80:8080']
+  environment: {DB_PASSWORD: Zx81kqP0aa, LOGIN: app/Zx81kqP0aa}`
+	expectTexts(t, example{services: services}, "LOGIN:app/<DB_PASSWORD>")
+}

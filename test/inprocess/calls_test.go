@@ -100,3 +100,19 @@ func TestASleepingInstanceRehearsesAReleaseThatCanCallOut(t *testing.T) {
 		}
 	})
 }
+
+func TestANewServiceIsKeptIfItFailsAfterACall(t *testing.T) {
+	if testkit.KnownBug(t, "the deploy is undone after a call") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c, failing := newCluster(t, 1, 3), callerWith("never", "")
+		failing.Env[startEnv], failing.Env[hangEnv] = "30s", "y"
+		err := c.tryToCreate(failing) // After an error, the record is deleted, and the state with it.
+		if c.callsMade() == 0 {
+			t.Fatalf("no call has left, and the deploy gave %v", err)
+		} else if err != nil {
+			t.Errorf("the deploy is undone after a call: %v", err)
+		}
+	})
+}

@@ -157,6 +157,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (primary.Ap
 	started.hangs = launcher.Primary && p.hungStarts.Add(-1) >= 0 || launcher.Spec.Env[hangEnv] != ""
 	if launcher.Primary && launcher.Spec.Env[callEnv] != "" {
 		started.findGate, started.calls = launcher.FindGate, &p.calls
+		started.migrates = launcher.Spec.Env[migrateEnv] != ""
 	}
 	started.dozes.Store(launcher.Dozes)
 	started.began = time.Now()
@@ -255,6 +256,8 @@ type process struct {
 	// imageRepaired is closed by a test.
 	imageRepaired chan struct{}
 	load          *appLoad
+	// migrates is set by migrateEnv.
+	migrates bool
 	// usesGrace is set if its spec asks for a stop_grace. Otherwise it exits as soon as it is told to.
 	usesGrace bool
 	// hangs has a slow start run out of time.
@@ -507,9 +510,16 @@ func (p *process) markSave(mark byte) byte {
 // callEnv has an app with a slow start call the outside, once it has consumed any save.
 const callEnv = "CALL_AT_START"
 
+// migrateEnv has it change a file just before that call.
+const migrateEnv = "MIGRATE"
+
 func (p *process) callOut() {
 	if p.findGate == nil {
 		return
+	}
+	if p.migrates {
+		p.mount.imported.Add(1)
+		_ = p.store("migrated", 1) // A fault kills the app.
 	}
 	p.hasCalledOut.Store(true)
 	if gate, err := p.findGate(p.alive); err == nil && gate.AwaitOutbound(p.alive) == nil { // A fault kills the app.

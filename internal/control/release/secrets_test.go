@@ -70,6 +70,18 @@ func TestAReleaseThatHadASecretAsAVariableGetsItBack(t *testing.T) {
 	}
 }
 
+func TestAReleaseFromBeforeTheUpgradeGetsItsVariableBack(t *testing.T) {
+	if testkit.KnownBug(t, `release 3 withholds \["KEY"\]`) {
+		return
+	}
+	first, second := withKeys("", "KEY"), withKeys(refersToKey)
+	first.MayWithhold, second.MayWithhold = false, false
+	b := serve(t, release.Found(first, now), second)
+	rollback := withKeys("")
+	rollback.Variables = testkit.Must(b.RollbackTarget(0)).Variables
+	serve(t, b, rollback)
+}
+
 func TestASecretThatWouldNotChangeItsVariableIsRefused(t *testing.T) {
 	const tied = "secrets: a.env\nenv: {ADMIN: '${secret:ADMIN}', SMTP: '${secret:ADMIN}'}\n"
 	for _, sidecars := range []string{"", "sidecars: {db: {image: b}}"} {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -55,5 +56,24 @@ func TestARestoreInPlaceToBeforeADeletionOwesTheKeysOfThatTime(t *testing.T) {
 		if owed := testkit.Must(readOwed(rows.view)); len(owed) != i {
 			t.Errorf("in the service that was deployed as %d, it owes %v", present.DeployedAs, owed)
 		}
+	}
+}
+
+func TestARestoredServiceKnowsThatItsReleaseHadHalted(t *testing.T) {
+	if testkit.KnownBug(t, "the release is offered to every instance again") {
+		return
+	}
+	v := testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{}))
+	defer func() { testkit.Check(t, v.Close()) }()
+	rows := table{view: testkit.Must(v.Head()), parent: catalog.Service{DeployedAs: 1}}
+	defer rows.view.Close()
+	testkit.Check(t, rows.put(usualRecord(0)))
+	testkit.Check(t, rows.editHeader(func(h *header) { h.Sweep = sweep{Origin: "bad", Halted: true} }))
+	listed := testkit.Must(Restore(rows.view, catalog.Service{State: catalog.Deleted}, time.Unix(1, 0)))
+	testkit.Check(t, ledger.Rebase(rows.view, listed.Files...))
+	rows.parent.DeployedAs++
+	history := release.Found(release.Request{ID: "restore", Code: new(release.Code)}, time.Unix(2, 0))
+	if !newGoal(history, testkit.Must(rows.header()).Sweep).Halted {
+		t.Error("the release is offered to every instance again")
 	}
 }

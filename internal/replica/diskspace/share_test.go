@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // fleet has many services on three disks. Each has its primary on the first, its replica on the second until that is
@@ -116,6 +117,23 @@ func TestNoMixOfServicesTakesADiskBelowItsFloor(t *testing.T) {
 	}
 	if refusals[ErrDiskFull] == 0 || refusals[ErrReplicaFull] == 0 || copies == 0 {
 		t.Errorf("some kind of disk never filled: %v, or no copy was made: %d", refusals, copies)
+	}
+}
+
+func TestLargeWritesThatBeginTogetherLeaveADiskItsFloor(t *testing.T) {
+	if testkit.KnownBug(t, "the writes have left [0-9]+ MiB") {
+		return
+	}
+	w := &fleet{refusals: map[error]int{}, free: [3]int64{100 << 30, FloorBytes + 64<<20, 100 << 30}}
+	for i := range 20 {
+		w.services = append(w.services, &fleetService{id: id.Service{Name: fmt.Sprint("s", i)}})
+	}
+	w.tell()
+	for _, s := range w.services {
+		_ = w.write(s, 4<<20) // A refusal would do.
+	}
+	if w.free[1] < FloorBytes {
+		t.Errorf("the writes have left %d MiB", w.free[1]>>20)
 	}
 }
 

@@ -167,6 +167,32 @@ func TestStaleFilesDoNotComeBackUnasked(t *testing.T) {
 	}
 }
 
+func TestStaleFilesDoNotComeBackBesideAWriteByASlowClock(t *testing.T) {
+	if testkit.KnownBug(t, "the layer comes back unasked") {
+		return
+	}
+	c, view := changeOn(t, "state: /data", "state: /data", "new", layers.Dir+"/_app/new/upper/app/cache")
+	left := Past{Left: time.Unix(1, 0), Suffix: "-aside"}
+	put(t, view, "price") // This comes later, at a node whose clock is a second behind.
+	testkit.Check(t, c.Survey(view, left), c.Apply(t.Context(), view))
+	if c.CheckReturning(view) == nil {
+		t.Error("the layer comes back unasked")
+	}
+}
+
+func TestANewModeOfAFileHoldsUpANewImage(t *testing.T) {
+	if testkit.KnownBug(t, "the mode stays behind with no refusal") {
+		return
+	}
+	c, view := changeOn(t, "", "", "new", oldUpper+"code")
+	file := testkit.Must(layers.Find(view, oldUpper+"code"))
+	testkit.Must(view.SetAttr(file.Inode, volume.Update{Fields: volume.SetMode, Mode: file.Mode &^ 0o077}))
+	testkit.Check(t, c.Survey(view, Past{}), c.Apply(t.Context(), view))
+	if len(testkit.Must(c.Hidden(view, spareNone))) == 0 {
+		t.Error("the mode stays behind with no refusal")
+	}
+}
+
 func TestWhatScratchHasCoveredDoesNotComeBackWithoutIt(t *testing.T) {
 	c, view := changeOn(t, "scratch: [/app/tmp]", "", "old", oldUpper+"app/tmp/price", oldUpper+"app/data")
 	testkit.Check(t, c.Survey(view, Past{Suffix: "-aside"}), c.Apply(t.Context(), view))

@@ -144,6 +144,24 @@ func TestAReleaseThatHasTakenOverCallsNoServiceUntilItIsHealthy(t *testing.T) {
 	})
 }
 
+func TestAReleaseThatWasNeverHealthyCallsNoServiceAfterAFailover(t *testing.T) {
+	if testkit.KnownBug(t, "the call has left before the release was healthy") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.startTime, r.takesOverAtCall = time.Minute, true
+		r.proven = func() error { return nil }
+		r.failOver()
+		testkit.Check(r.t, r.primary.AwaitOutbound(r.t.Context()))
+		r.takesOverAtCall, r.proven = false, nil // The call has made it current, so the next start is no trial.
+		r.failOver()
+		testkit.Check(r.t, callGate{r.primary}.Hold().Wait(r.t.Context()))
+		if r.primary.app.current() == nil {
+			r.t.Error("the call has left before the release was healthy")
+		}
+	})
+}
+
 func TestATrialStartsWritesCommitOnlyWithWordOfThem(t *testing.T) {
 	for _, note := range []string{"", "half migrated"} {
 		withRig(t, func(r *rig) {
