@@ -193,6 +193,20 @@ func TestANewModeOfAFileHoldsUpANewImage(t *testing.T) {
 	}
 }
 
+func TestAFileOfTheImageMayBePartOfAStoreWhateverItsName(t *testing.T) {
+	if testkit.KnownBug(t, "beside srv/shard-0, it may be replaced") {
+		return
+	}
+	for _, data := range []string{"srv/sample-wal", "srv/shard-0"} {
+		c, view := changeOn(t, "", "", "old", oldUpper+"srv/sample", oldUpper+data)
+		file, _ := layers.Locate(oldUpper + "srv/sample")
+		made := Made{file: testkit.Must(ContentOf(view, file))}
+		if !testkit.Must(c.InStores(view, []layers.File{file}, made))[file] {
+			t.Fatalf("beside %s, it may be replaced", data)
+		}
+	}
+}
+
 func TestWhatScratchHasCoveredDoesNotComeBackWithoutIt(t *testing.T) {
 	c, view := changeOn(t, "scratch: [/app/tmp]", "", "old", oldUpper+"app/tmp/price", oldUpper+"app/data")
 	testkit.Check(t, c.Survey(view, Past{Suffix: "-aside"}), c.Apply(t.Context(), view))
