@@ -902,6 +902,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A deposed leader dropped a whole save in silence](a-deposed-leader-dropped-a-whole-save.md)
 - [The repair of an image killed apps without their grace](an-images-repair-killed-apps-without-their-grace.md)
 - [A move or a shutdown ended a start that held the only save](a-move-or-a-shutdown-ended-a-cut-start.md)
+- [Files that were kept from before a start stopped a service's writes](kept-files-stopped-writes.md)
+- [A drain that waited for a start flooded the events](a-waiting-drain-flooded-the-events.md)
 - [A forked test held a port](a-forked-test-held-a-port.md)
 - [A busy mount kept its neighbours' idle files awake](a-busy-mount-kept-its-neighbours-files-awake.md)
 - [Instances inherited a command's consent](instances-inherited-consent.md)

@@ -5,10 +5,12 @@ import (
 	"context"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -95,6 +97,18 @@ func TestOnlyAForcedMoveStopsAnOverdueStartThatHasCalledOut(t *testing.T) {
 		request.Force = true
 		testkit.Check(t, move())
 		c.awaitWrite()
+	})
+}
+
+func TestADrainWaitsQuietlyForAnOverdueStartThatHasCalledOut(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newEndlessFor(t, 2*time.Minute)
+		before := c.count("handover-started")
+		c.registry.editNode(slices.Index(c.machines, c.primary), func(n *catalog.Node) { n.Draining = true })
+		time.Sleep(time.Minute)
+		if n := c.count("handover-started") - before; n > 0 || c.primary.platform.cutShort.Load() > 0 {
+			t.Errorf("%d handovers have begun, and %d starts were cut short", n, c.primary.platform.cutShort.Load())
+		}
 	})
 }
 

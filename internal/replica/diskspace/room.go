@@ -72,3 +72,7 @@ func WouldTake(d Demand, freeBytes int64) bool {
 func WantsPinsBack(freeBytes, stateBytes int64) bool {
 	return Room(Write, freeBytes, stateBytes) < ImageReserveBytes-WriteReserveBytes
 }
+
+// ForSpareFiles returns how much a member may take for files that it keeps only in case somebody needs them.
+// Nothing gives that room back, so they leave as much again for the service's writes.
+func ForSpareFiles(freeBytes, stateBytes int64) int64 { return Room(Write, freeBytes, stateBytes) / 2 }

@@ -144,3 +144,13 @@ func TestAPinnedLogStopsWritesOnlyForADiskThatTheQuorumNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareFilesLeaveRoomForWrites(t *testing.T) {
+	const stateBytes = 400 << 20
+	for freeBytes := int64(400 << 20); freeBytes < 8<<30; freeBytes += 90 << 20 {
+		keptBytes := ForSpareFiles(freeBytes, stateBytes)
+		if keptBytes <= 0 || Room(Write, freeBytes-keptBytes, stateBytes) < keptBytes {
+			t.Errorf("of %d free bytes, they may take %d", freeBytes, keptBytes)
+		}
+	}
+}

@@ -185,14 +185,15 @@ type handover struct {
 // transferee to lead only once the last cut that was made here is committed.
 func (l *Leader) handOver(ctx, patience context.Context, h handover) error {
 	to := h.to
+	p := l.Primary()
+	if p != nil && l.mustSpareStart(p) && p.IsOverdue() { // A drain asks each second, so this records nothing.
+		return ErrStartIsCut
+	}
 	l.cfg.Sandbox.Record("handover-started", fmt.Sprintf("handing over to %s: %s", to, h.why))
-	if p := l.Primary(); p != nil {
+	if p != nil {
 		var resume func()
 		var err error
 		var woundDown bool
-		if l.mustSpareStart(p) && p.IsOverdue() {
-			return ErrStartIsCut
-		}
 		plan := drain.Plan{Purpose: drain.Handover, Policy: h.policy, Hold: h.drainTimeout, SparesJobs: h.sparesJobs}
 		ctx, resume, err = l.drain(ctx, patience, p, plan)
 		defer func() {

@@ -39,23 +39,25 @@ func (l *Leader) unpinBeforeStart() {
 // keepSaves follows a primary's end, while its mount is still open.
 func (l *Leader) keepSaves(p *primary.Primary) {
 	defer l.unpinBeforeStart()
+	freeBytes := l.cfg.Space.FreeBytes
 	if before := l.beforeStart.Load(); before != nil && before.Version() != l.cfg.Store.Version() {
-		l.keep(before, beforeStartName, "part of the app's start has committed, and it never became healthy, "+
-			"so it may have lost a save that it had loaded", "The files that it changed or removed, as they were before,")
+		l.keep(before, beforeStartName, diskspace.ForSpareFiles(freeBytes(), l.cfg.Store.Stats().StateBytes),
+			"part of the app's start has committed, and it never became healthy, "+
+				"so it may have lost a save that it had loaded",
+			"The files that it changed or removed, as they were before,")
 	}
 	if p.HasUncommittedSave() {
 		_, _ = l.mount.ChangesSoFar() // If the kernel's cache cannot be flushed, the rest is still worth keeping.
-		l.keep(l.head, uncommittedSaveName, "the primary has ended before it knew that what the app saved as it "+
-			"stopped had committed", "Those files")
+		l.keep(l.head, uncommittedSaveName, diskspace.Room(diskspace.Write, freeBytes(), 0),
+			"the primary has ended before it knew that what the app saved as it stopped had committed", "Those files")
 	}
 }
 
 // keep stores the files of a view that the committed state lacks.
-func (l *Leader) keep(view *volume.View, name, why, which string) {
+func (l *Leader) keep(view *volume.View, name string, roomBytes int64, why, which string) {
 	committed := l.cfg.Store.Volume.View()
 	defer committed.Close()
 	path := filepath.Join(l.cfg.Files.Dir, name)
-	roomBytes := diskspace.Room(diskspace.Write, l.cfg.Space.FreeBytes(), 0)
 	files, err := lostfiles.Keep(l.cfg.Files.Disk, path, view, committed, roomBytes)
 	switch {
 	case err != nil:
