@@ -178,6 +178,7 @@ The reviewers and testers that these pages mention were language models that had
 | [The soak](soak.md) | What did thousands of faults on real processes find? |
 | [Quick tests](quick-tests.md) | How does the whole suite fit in 20 minutes? |
 | [An independent check](independent-check.md) | Do the promises hold for another app, other clients and another checker? |
+| [Independent tests before 0.6.0](check-of-0.6.0.md) | What did damaged disks, odd clients and interrupted commands find, and what did the fixes break? |
 | [The baseline](baseline.md) | How did the first whole day go? |
 | [The main job](main-job.md) | What holds back a whole day at full size? |
 | [What the fixes cost](fixes-cost.md) | The speed of the program after the fixes since 5eba9b2. |

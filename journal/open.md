@@ -34,6 +34,8 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   An overlay keeps one upper name for each file, FUSE looks that name up again, and the overlay turns any difference into `ESTALE`. The mount cannot tell that from a new lookup, so to answer with the old file would bring deleted names back.
   To refuse `link` would break the apps that link and never meet the bug. To try: have the mount serve the union of image and layer itself.
 - **A copied-up file becomes another one when its name is reclaimed,** so a watch on it hears no more: `TestAChangedFileOfTheImageStaysTheSameFileWhenMemoryIsShort`. The mount stores its origin [empty](overlay-upper.md). The same cure would end this.
+- **At its quota an app cannot remove a file of its image,** since the overlay's whiteout counts as a new file: `TestAFileOfTheImageCanBeRemovedAtAFullQuota`. To try: let whiteouts in `work` pass the quota, since the image's names bound them.
+- **A deleted file keeps its room until the next pass,** since the flusher has it open: `TestTheRoomOfADeletedFileIsFreeAtOnce`. To try: have the flusher let go before a call is refused.
 - **An app can read a damaged file of its image:** `TestAnAppNeverReadsADamagedFileOfItsImage`. A mount that served the union could read through [`Image.Checked`](sums-of-an-image.md).
 - **Under `hold: sync`, a signal can fail a sync:** `TestNoSignalFailsAHeldSync`. [Each known cure gives up what that hold is for, or failed](hold-sync.md#signals).
 - **Ceaseless stores through `mmap` still need the freezer,** which interrupts calls: `TestCeaselessStoresInterruptNoCall`. [Two other ways failed](stilling.md#what-still-needs-the-freezer).
@@ -322,6 +324,29 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - Seen twice: restoring the catalog just after `recover` delayed redundancy by a minute.
 - Seen: a gRPC client that pauses for 36 s gets `INTERNAL`.
 - Not tried: CORS preflights with a key in a header, a TLS port's `host` as the browsers' home, a witness's disk beside a backup that is only slow, and partial copies during a deploy.
+
+[Those at 168e7f81, and of the fixes since,](check-of-0.6.0.md) left these. None has a test either.
+
+- Seen: a deploy that `recover` interrupts exits 1, and its release can serve all the same.
+- By reading: `takeover.go` judges a restore late by one node's wall clock.
+- By reading: a download that is resumed under a weak `ETag` or `Last-Modified` can show a later state than its session's token (`mayContinue`).
+- By reading: a cut-off gateway picks a gRPC call's port by its own old `forward` rules.
+- Seen: `Pragma: no-cache` gains `Cache-Control: no-cache`, in both directions.
+- Seen twice: a whole restore that is repeated with `--force` after an interruption says falsely that nodes "are new, wiped or revoked". Its owed keys are now kept, but that message was not checked again.
+- Seen once: `delete` of a service stalled for two minutes beside restores of its instances.
+- By reading: a key whose archive was erased fails every whole restore to a time at which it existed.
+- By reading: a restored instance skips the `at_deploy` jobs of the releases in between.
+- By reading: a voter that is merely cut off in a group's first configuration may be quarantined.
+- By reading: `cluster create` copies `--catalog-credentials` to a new machine, though it names a directory.
+- By reading: a pass of over 2 s releases the threads that wait for it, so a slow disk may bring freezes back.
+- By reading: the first set-ID or `O_DIRECT` open loads a BPF program on the goroutine that serves the mount.
+- Seen: `rollback --force` does not bring back a layer's directory that a deploy has put under `scratch`. Only `export` has it.
+- Seen: an export is refused with its own spec, and with wrong advice, if a move into `state` left a whiteout and that directory now has only empty files.
+- By reading: a live reader's own shared `flock` on a directory is not fenced at a move. Only its background jobs could notice.
+- By reading: [the files that a failed start leaves](bugs/kept-files-stopped-writes.md) are kept whole and outside a tenant's quota, and the next primary waits while they are written.
+- Seen: a `node drain` that waits for a hung start does not name that cause.
+- Not tried: damage to an image at a reader or to a node's key for secrets, an unreadable sector in an image, stopped clocks, f = 0, and `recover` with the lost members only cut off.
+- Not tried: gRPC and WebSockets through `uses` or `proxy`, real browsers, the PROXY protocol, instances from another cluster's archive, and expiry by `keep`.
 
 ## Code and tests
 
