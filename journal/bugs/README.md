@@ -949,3 +949,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A `start` skipped an instance's rehearsal](a-start-skipped-an-instances-rehearsal.md)
 - [Keys that a restore still owed began empty](owed-keys-began-empty.md)
 - [`restart --fresh` changed nothing after a restore](a-fresh-start-changed-nothing-after-a-restore.md)
+- [An expected failure had two symptoms, and knew one](an-expected-failure-had-two-symptoms.md)

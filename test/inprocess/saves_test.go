@@ -38,7 +38,9 @@ func (c *polled) expectKept(m *machine, archive, name string, bytes int64) {
 
 func TestALeaderThatIsDeposedKeepsAWholeSave(t *testing.T) {
 	const saveKiB = 20 << 10
-	for name, after := range map[string]time.Duration{"before any of it": 2500 * time.Millisecond, "amid its entries": 20 * time.Second} {
+	for name, after := range map[string]time.Duration{
+		"before any of it": 2500 * time.Millisecond, "amid its entries": 20 * time.Second,
+	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newBacklogged(t, "never", "stop_grace: 2s\n", 512, saveKiB)

@@ -315,12 +315,14 @@ func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 func TestAKilledWriteToASetIDFileNeedsNoRestart(t *testing.T) {
 	t.Parallel()
 	const sizeBytes, maxKills = 8 << 10, 3000
+	const restarts, vanish = "a process was killed as it wrote", "bytes that the app has read have vanished"
 	for name, c := range map[string]struct {
 		symptom string
 		expect  func(*primary)
 	}{
-		"cut":       {"a process was killed as it wrote", func(p *primary) { p.commitAndCompare() }},
-		"truncated": {"bytes that the app has read have vanished", func(p *primary) { p.expectToKeepWhatWasRead(sizeBytes) }},
+		"cut": {restarts, func(p *primary) { p.commitAndCompare() }},
+		// A kill that has left no strays may come first, and need the restart all the same.
+		"truncated": {vanish + "|" + restarts, func(p *primary) { p.expectToKeepWhatWasRead(sizeBytes) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testkit.KnownBug(t, c.symptom) {
