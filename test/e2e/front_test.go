@@ -129,7 +129,9 @@ func TestCertificatesAreOrderedOnceAndServedEverywhere(t *testing.T) {
 
 	c.Eventually("Paris to have the certificates", func() error { return book("paris-1", byTLS) })
 	c.Must(c.Kill(t.Context(), devcluster.Catalog))
-	restartWith(c, map[string][]string{"paris-1": flags["paris-1"]})
+	c.Must(c.Stop(t.Context(), "paris-1"))
+	c.Must(c.StartWith(t.Context(), "paris-1", devcluster.Extra{Flags: flags["paris-1"]}))
+	service.AwaitRedundant() // `nodes --wait` would wait for the catalog too.
 	c.Must(errors.Join(book("paris-1", byHTTP), book("paris-1", byTLS), book("tokyo-1", byHTTP)))
 }
 
