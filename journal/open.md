@@ -24,6 +24,7 @@ What no fix could cover is not listed here. [The fault model](../docs/guarantees
   No test has an encoded value, or a file that a marker skips. To try for the clocks: compare versions of the volume.
 - **New settings can [replace a file of the image that is part of a store](bugs/a-changed-variable-tore-a-store.md):** `TestAFileOfTheImageMayBePartOfAStoreWhateverItsName`. Only its name tells it from a template. To refuse beside any data would stop most changes of a secret.
 - **A sidecar that nothing waits for [is not judged by itself](bugs/one-containers-finds-excused-another.md):** `TestASidecarThatNothingWaitsForMayNotIgnoreItsData`. It may not have started by the time that the release is healthy.
+- **A sound rollback was once refused for ignoring its data,** in `TestAComposeFilesPasswordsAndJobs`. 32 more runs passed, and so did 32 of 0.5.0. By reading, and not proved: a worker that nothing waits for opened its file before one release was healthy, and after the next was. No test forces that order yet. To try: count no finds of such a sidecar, in either start.
 - **An export and a backup of 0.5.0 [do not say that they have a later release's writes](ways-back.md#what-is-left):** `TestAnImportStartsNoOldCodeOnALaterReleasesWrites`. The test has an export. Nothing in such a backup could show it. In mid-upgrade, a primary of 0.5.0 exports as that release did.
 - **A restore of a whole service forgets that a release had halted:** `TestARestoredServiceKnowsThatItsReleaseHadHalted`. It begins a new directory and a new history. By reading, `rollback` then finds no earlier release.
 - **A rollback across the upgrade [can withhold a variable](withheld-secrets.md):** `TestAReleaseFromBeforeTheUpgradeGetsItsVariableBack`. A release that was superseded before version 6 keeps no names of secrets.
