@@ -52,4 +52,4 @@ No review ran the quarantine of former voters, since that machine's hypervisor a
 ## The suite
 
 - `TestCertificatesAreOrderedOnceAndServedEverywhere` ran `nodes --wait` with the catalog dead, and that command [now waits for the catalog](bugs/nothing-showed-a-dead-catalog-member.md). The test now waits for its service's redundancy.
-- `TestAPrimaryWhoseDiskHangsWithNothingUncommittedIsReplaced` wanted 200 for a write that races an upload at a hung disk, and once got `in-doubt`. With the write sent 0 to 27 ms after the upload, and 48 clusters at once, that came in 4 of 120 runs of 0.5.0 and 2 of 120 of this code. The logs showed one more committed version than before the hang, so a cut for the upload probably caught the write as it ran. That one case now accepts `in-doubt`.
+- `TestAPrimaryWhoseDiskHangsWithNothingUncommittedIsReplaced` wants 200 for a write that races an upload at a hung disk, and once got `in-doubt`. With the write sent 0 to 27 ms after the upload, and 48 clusters at once, that came in 4 of 120 runs of 0.5.0 and 2 of 120 of this code. The logs showed one more committed version than before the hang, so a cut for the upload probably caught the write as it ran. The test still wants 200, so it can fail on a busy machine.

@@ -357,6 +357,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
   [Eight of its tests at once need more than a third of a core](bugs/closes-queued-in-a-starved-process.md) under the race detector.
 - **`TestThePrimaryFollowsACrowdAndSaysWhy/session` once left 6 requests unanswered,** with three clusters and other tests on three cores. The checker passed, and the planner's steps were the usual ones. The clients' record was not kept. [On one core it repeats](bugs/requests-went-unanswered-in-two-tests.md), because the test's own clients starve.
+- **`TestAPrimaryWhoseDiskHangsWithNothingUncommittedIsReplaced` can get `in-doubt` for a write that races an upload,** [on a busy machine, as with 0.5.0](check-of-0.6.0.md#the-suite). To try: have a primary that withdraws finish its running writes first.
 - **`TestHandoversInARow` once failed with "the handover failed",** at a load average of over 100. It runs on a real clock. Over 360 more runs with the race detector passed, and the cause is not known.
 - **The suite does not name a job that hangs until its 30 minutes are over.** `TestCertificatesAreOrderedOnceAndServedEverywhere` [hung in three runs](check-of-0.6.0.md#the-suite) before that was seen.
 - **`operator faults` fails in the emulated guests of `make stock-kernels`,** where [an app takes longer to start than a gateway waits](stock-kernels.md#the-run-before-050).

@@ -62,11 +62,7 @@ func TestAPrimaryWhoseDiskHangsWithNothingUncommittedIsReplaced(t *testing.T) {
 			case "taking an upload":
 				b.inBackground(b.write(backup, "POST /blobs/upload?bytes=%d", 50*mebibyte))
 			}
-			// A cut for the upload can catch this write while it runs, and commit through the other members.
-			during := b.settle(b.write(backup, "POST /blobs/during?bytes=1000"))
-			if got := during.Outcome(); got != "200" && (got != "409 in-doubt" || moment != "taking an upload") {
-				t.Fatalf("a write during the hang got %s: %s", got, during.Body)
-			}
+			b.succeed(b.write(backup, "POST /blobs/during?bytes=1000"))
 			if got := b.succeed(b.write(backup, "GET /blobs/before/sum")); got.Body != saved.Body {
 				t.Errorf("read %s, and %s was saved", got.Body, saved.Body)
 			}
